@@ -28,11 +28,10 @@ void BackboneRecovery::schedule_renewal(PendingEntry& entry, TimePoint expiry) {
 }
 
 bool BackboneRecovery::try_omit_request(PendingEntry& entry, RequestTerms& terms, bool is_first) {
-  Face& face = get_face();
   const RecoveryState& recovery = entry.recovery;
-  if (recovery.is_unanswered() && face.get_channel().compute_saturation_delay() > 0s &&
-      face.has_best_effort_backlog() &&
-      get_environment().now() < recovery.get_request_time() + ChannelState::kMaxSaturationDelay)
+  if (recovery.is_unanswered() && get_face().has_best_effort_backlog() &&
+      get_environment().now() - recovery.get_request_time() <
+          std::min(6 * compute_queue_delay(), ChannelState::kMaxSaturationDelay))
     return true;
   return !is_first && try_wait_for_group(entry, terms);
 }
@@ -40,8 +39,7 @@ bool BackboneRecovery::try_omit_request(PendingEntry& entry, RequestTerms& terms
 TimePoint BackboneRecovery::compute_retry_time(const PendingEntry& entry) {
   const ChannelState& channel = get_face().get_channel();
   // A request that the radio has dropped needs a prompt retry; see try_omit_request().
-  const Duration delay =
-      channel.compute_saturation_delay() / 6 + compute_enhancement_delay(channel, entry);
+  const Duration delay = compute_queue_delay() + compute_enhancement_delay(channel, entry);
   return get_environment().now() + delay +
          compute_reply_timeout(entry, std::clamp(compute_contention_factor(), 1.15, 1.5));
 }
@@ -49,10 +47,19 @@ TimePoint BackboneRecovery::compute_retry_time(const PendingEntry& entry) {
 TimePoint BackboneRecovery::compute_repair_time(const PendingEntry& entry) {
   const ChannelState& channel = get_face().get_channel();
   Duration delay = compute_enhancement_delay(channel, entry);
-  // A base layer that has not begun to arrive is probably queued upstream.
-  if (entry.get_complete_layer_count() == 0 && !entry.has_partial_layer())
-    delay += channel.compute_saturation_delay() / 2;
+  // The rest of a base layer is in the neighbour's driver. One that has not begun to arrive is
+  // queued further upstream, and each hop there repairs its own losses.
+  if (entry.get_complete_layer_count() == 0)
+    delay += (entry.has_partial_layer() ? 1 : 3) * compute_queue_delay();
   return compute_data_deadline(entry, delay);
+}
+
+Duration BackboneRecovery::compute_queue_delay() {
+  if (!get_face().get_estimator().get_contenders().can_be_many()) return {};
+  const double contention =
+      (compute_contention_factor() - 1) / (kTransportTuning.max_contention_factor - 1);
+  return from_seconds(contention * to_seconds(kTransportTuning.max_contention_delay)) +
+         get_face().get_channel().compute_saturation_delay() / 6;
 }
 
 double BackboneRecovery::compute_contention_factor() {

@@ -11,12 +11,13 @@ class BackboneRecovery final : public RecoveryPolicy {
   using RecoveryPolicy::RecoveryPolicy;
 
   void schedule_renewal(PendingEntry& entry, TimePoint expiry) override;
-  /// Omits a repetition while the latest request may still be waiting for a saturated channel.
+  /// Omits a repetition while the latest request may still be waiting for a busy channel.
   bool try_omit_request(PendingEntry& entry, RequestTerms& terms, bool is_first) override;
   TimePoint compute_retry_time(const PendingEntry& entry) override;
   TimePoint compute_repair_time(const PendingEntry& entry) override;
 
  protected:
+  Duration compute_queue_delay() override;
   double compute_contention_factor() override;
   Duration compute_silence_allowance() override;
   bool check_delivery(const PendingEntry& entry) override;

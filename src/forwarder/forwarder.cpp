@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "forwarder/branch_admission.hpp"
 #include "forwarder/congestion_relay.hpp"
 #include "forwarder/local_content.hpp"
 #include "forwarder/local_fetch.hpp"
@@ -343,7 +344,22 @@ class Forwarder final : public SegmentTransport {
       terms.established_layer_count = std::max<unsigned>(
           terms.established_layer_count, face->flows.count_arriving_layers(entry.get_key().stream));
     }
-    requester_.update_request(entry, terms);
+    if (branch_admission_.try_admit_request(entry, terms))
+      return requester_.update_request(entry, terms);
+    environment_.counters.increment("drop.backbone_full");
+    for (Waiter& waiter : entry.waiters) {
+      if (!entry.is_satisfied(waiter.terms)) waiter.failure = ErrorCode::congestion;
+    }
+  }
+
+  /// Returns the faces whose load limits new flows.
+  std::vector<Face*> list_admission_faces() const {
+    std::vector<Face*> faces;
+    for (std::size_t face = 0; face < node_.link.get_face_count(); ++face) {
+      if (options_.use_admission && node_.link.get_properties(face).is_backbone)
+        faces.push_back(&node_.link.get_face(face));
+    }
+    return faces;
   }
 
   /// Airtime has a price wherever this pole or a neighbour sends to viewers.
@@ -485,6 +501,8 @@ class Forwarder final : public SegmentTransport {
   std::unique_ptr<UpstreamSelector> selector_ = create_selector();
   SpeculationGate speculation_gate_{environment_.scheduler, *this};
   PhoneFetchLimiter fetch_limiter_;
+  BranchAdmission branch_admission_{environment_.scheduler, environment_.random, node_.router,
+                                    store_, list_admission_faces()};
   PendingTable table_{environment_.scheduler, service_timer_, store_, streams_,
                       node_.config.pending_limit};
   OverheardFrames overheard_{environment_.scheduler, node_.link,

@@ -120,6 +120,8 @@ struct PendingEntry
   std::uint8_t prefetched_layer_count = 0;
   /// See PhoneFetchLimiter.
   bool is_fetch_admitted = false;
+  /// See BranchAdmission.
+  bool is_branch_admitted = false;
   IngressState ingress = IngressState::none;
   TimePoint created_at;
   /// Set while this node reads the segment from its disk.

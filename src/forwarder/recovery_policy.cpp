@@ -174,7 +174,7 @@ bool RecoveryPolicy::has_spare_airtime() {
 void RecoveryPolicy::on_gap_detected(PendingEntry& entry) {
   if (entry.recovery.is_unanswered()) return;
   entry.schedule_retry(
-      std::max(environment_.now() + kTransportTuning.reorder_time,
+      std::max(environment_.now() + kTransportTuning.reorder_time + compute_queue_delay(),
                entry.recovery.get_request_time() + 4 * kTransportTuning.reorder_time));
 }
 

@@ -42,6 +42,8 @@ class RecoveryPolicy {
   virtual TimePoint compute_repair_time(const PendingEntry& entry) = 0;
 
  protected:
+  /// Returns for how long a frame can wait in a driver for its turn, or for its next attempt.
+  virtual Duration compute_queue_delay() { return {}; }
   /// Returns how many times longer than with few senders a frame waits for a busy channel.
   virtual double compute_contention_factor() = 0;
   /// Returns how much longer than on an idle channel a working neighbour can be silent.

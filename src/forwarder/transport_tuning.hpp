@@ -30,6 +30,8 @@ struct TransportTuning {
   /// idle ratio and distant contenders. Retries at a fixed rate would keep it full.
   double uncontended_idle_ratio = 0.6;
   double max_contention_factor = 4;
+  /// At `max_contention_factor`, a frame waits about this long in a driver, or between its retries.
+  Duration max_contention_delay = 350ms;
   /// A neighbour that reports a higher busy ratio is holding back its enhancement layers.
   double saturated_neighbor_busy_ratio = 0.92;
   /// How many times longer a layer can be queued upstream before it begins.
@@ -78,6 +80,21 @@ struct TransportTuning {
   /// A refused phone waits one to two times this long, since each refusal costs a full pole
   /// airtime.
   Duration admission_retry_delay = 1s;
+
+  // Admission to the backbone; see BranchAdmission.
+
+  /// A backbone is overloaded if it stays this busy through a pause of one segment duration. Only
+  /// for `overload_memory` after that is anything refused.
+  double overload_busy_ratio = 0.8;
+  Duration overload_memory = 20s;
+  /// Above this busy ratio, the poles with the most contenders get almost no turns.
+  double max_base_busy_ratio = 0.85;
+  /// Each doubling of the links that a branch adds lowers that limit by this much.
+  double branch_busy_margin = 0.05;
+  /// Busy time counts as base layers' while pauses take at least this share of the time.
+  double min_pause_ratio = 0.2;
+  /// After a backbone has been full, a pole waits up to this long between two branches.
+  Duration max_branch_delay = 4s;
 
   // The choice of a neighbour.
 

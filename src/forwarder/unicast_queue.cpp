@@ -1,5 +1,7 @@
 #include "forwarder/unicast_queue.hpp"
 
+#include <cmath>
+
 #include "forwarder/segment_rate.hpp"
 #include "forwarder/transport_tuning.hpp"
 #include "link/airtime.hpp"
@@ -255,6 +257,9 @@ std::optional<UnicastQueue::Batch> UnicastQueue::plan_batch(UnicastDelivery& del
     batch.priority = layer == 0 ? Priority::base_transfer : Priority::paced_transfer;
   } else if (layer == 0) {
     batch.rank.second = get_due_time(delivery);
+    // Whatever is late then freezes the fewest viewers. Similar audiences keep the deadline order.
+    if (!delivery.is_for_phone && face_.is_contended_backbone())
+      batch.rank.first = -std::floor(std::log2(std::max(find_highest_bid(delivery), 1.0)));
   } else {
     // Part of a layer is worthless, so one that cannot finish in time is not sent at all.
     const double seconds =

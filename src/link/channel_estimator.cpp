@@ -94,8 +94,7 @@ const ChannelState& ChannelEstimator::get_state(const LinkProperties& link, Time
                   std::exp(-interval / to_seconds(kLinkTuning.recent_time_constant)));
     // The retries of a few contenders cannot fill the channel, and a lossy link needs them
     // promptly.
-    const bool is_saturated = link.is_backbone_radio() &&
-                              state_.contenders.max_count > ContenderEstimate::kOrdinaryCount &&
+    const bool is_saturated = link.is_backbone_radio() && state_.contenders.can_be_many() &&
                               busy_seconds > kLinkTuning.saturated_busy_ratio * interval;
     const double saturation_step = interval / to_seconds(kLinkTuning.saturation_time);
     state_.saturation = std::clamp(

@@ -57,6 +57,7 @@ class ChannelEstimator {
   /// Counts the channel time of a frame that this face has passed to the driver.
   void record_transmission_time(double seconds) { totals_.transmission_seconds += seconds; }
   void set_contenders(ContenderEstimate contenders) { state_.contenders = contenders; }
+  const ContenderEstimate& get_contenders() const { return state_.contenders; }
   void add_report(LinkAddress neighbor, const AirtimeReport& report, TimePoint now);
   /// Takes the total time for which enhancement layers have been paused.
   void record_pause_time(Duration total) { totals_.pause_seconds = to_seconds(total); }

@@ -33,6 +33,8 @@ struct ContenderEstimate {
   /// From the busy time that the neighbours' transmissions do not explain; at most `max_count`.
   double count = 0;
 
+  /// Returns false if the contenders are too few for their retries to fill the channel.
+  bool can_be_many() const { return max_count > kOrdinaryCount; }
   /// Returns the share of the contenders that are near this node: 1 up to kOrdinaryCount.
   double compute_local_share() const { return kOrdinaryCount / std::max(count, kOrdinaryCount); }
   /// Returns 1 if there can be no more than kOrdinaryCount, and falls with the square beyond it.

@@ -29,6 +29,11 @@ class Face {
   /// Returns for about how long the radio goes on retrying a frame.
   Duration get_retry_time() { return has_radio_statistics() ? 40ms : 0ms; }
   const ChannelState& get_channel();
+  /// Returns true on a radio that only poles use, with more than an ordinary number of contenders.
+  bool is_contended_backbone() const {
+    return get_properties().is_backbone_radio() && !get_properties().is_access &&
+           estimator_.get_contenders().can_be_many();
+  }
   ChannelEstimator& get_estimator() { return estimator_; }
   PauseController& get_pause() { return pause_; }
   /// See StationMonitor::has_failed_since().

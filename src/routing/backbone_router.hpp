@@ -32,6 +32,9 @@ class BackboneRouter final : public RouterBase {
   }
   bool is_route_lossy(NodeId destination) const override;
   Duration estimate_path_airtime(NodeId source) const override;
+  double count_added_links(NodeId source, std::optional<StreamId> stream) const override {
+    return trees_.count_added_links(source, stream);
+  }
   void set_stream_demand(StreamId stream, NodeId origin, double viewer_count,
                          unsigned layer_count) override {
     trees_.set_demand(stream, origin, viewer_count, layer_count);

@@ -11,6 +11,8 @@ namespace {
 /// Above this busy ratio, a suspicion starts no probes of or by other nodes. Their replies would be
 /// late too, so each suspicion would cause several more, until probes fill the channel.
 constexpr double kMaxSpreadingBusyRatio = 0.82;
+/// Above this lasting busy ratio, a request starts no probes of a neighbour whose hellos arrive.
+constexpr double kMaxProbingBusyRatio = 0.7;
 
 }  // namespace
 
@@ -56,6 +58,12 @@ NeighborMonitor::NeighborMonitor(Environment& environment, MessageLink& link, Tr
 void NeighborMonitor::expect_reply(Neighbor neighbor) {
   Adjacency* adjacency = neighbors_.find_adjacency(neighbor);
   if (!adjacency || needs_probe(*adjacency)) return;
+  // On a busy channel, probes for every late reply would make the replies later still.
+  const ChannelState& channel = link_.get_channel(neighbor.face);
+  if (channel.contenders.can_be_many() && channel.busy_ratio > kMaxProbingBusyRatio &&
+      environment_.now() <
+          adjacency->last_heard_at + kTuning.missed_hello_limit * kTuning.hello_interval)
+    return;
   // The request stands for the first probe.
   adjacency->is_reply_expected = true;
   adjacency->unanswered_probe_count = 1;

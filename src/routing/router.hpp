@@ -107,6 +107,11 @@ class RouteView {
   /// Returns the channel time that one full frame takes on all hops from `source` together; zero
   /// with no route.
   virtual Duration estimate_path_airtime(NodeId /*source*/) const { return {}; }
+  /// Returns over about how many more links a request to `source` would draw a copy: those to the
+  /// tree of `stream` if it is given and has one, and otherwise the whole path. It is at least 1.
+  virtual double count_added_links(NodeId /*source*/, std::optional<StreamId> /*stream*/) const {
+    return 1;
+  }
 };
 
 /// Chooses the neighbour for a request, along stream trees where it can.

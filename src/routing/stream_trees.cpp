@@ -61,6 +61,24 @@ bool StreamTrees::confirm_change(Tree& tree, bool has_saving) {
   return environment_.now() >= *tree.change_parent_at;
 }
 
+double StreamTrees::count_added_links(NodeId origin, std::optional<StreamId> stream) const {
+  const Route* route = table_.find_route(origin);
+  if (route == nullptr || route->next_hop == nullptr) return 1;
+  const LinkCostEstimator& first_link = route->next_hop->estimator;
+  double link_count = static_cast<double>(route->distance.cost) / first_link.get_nominal_cost();
+  const auto tree = stream ? trees_.find(to_tree_key(*stream, origin)) : trees_.end();
+  if (tree != trees_.end()) {
+    for (const Option& option : list_options(tree->second, table_.list_successors(*route, {}))) {
+      if (!option.has_offer) continue;
+      // A query for the live edge marks its path too, but draws no video.
+      const auto junction = std::ranges::find_if(
+          option.path, [](const TreeHop& hop) { return hop.is_carried && hop.viewer_count > 0; });
+      link_count = std::min(link_count, static_cast<double>(junction - option.path.begin()));
+    }
+  }
+  return std::max(link_count, 1.0);
+}
+
 void StreamTrees::mark_carried(StreamId stream, NodeId origin) {
   if (Tree* tree = find_or_create_tree(to_tree_key(stream, origin))) {
     tree->carried_until = environment_.now() + kTuning.mark_lifetime;

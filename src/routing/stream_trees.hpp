@@ -20,6 +20,8 @@ class StreamTrees {
   /// Returns the parent among `successors`, which is not empty.
   Neighbor select_parent(StreamId stream, const Route& route,
                          std::span<const Candidate> successors);
+  /// See RouteView::count_added_links().
+  double count_added_links(NodeId origin, std::optional<StreamId> stream) const;
   void mark_carried(StreamId stream, NodeId origin);
   void mark_watched(StreamId stream, NodeId origin);
   void set_demand(StreamId stream, NodeId origin, double viewer_count, unsigned layer_count);

@@ -80,6 +80,21 @@ TEST_F(SaturationDelayTest, BacklogOnAChannelWithIdleTimeDelaysNoRetry) {
   EXPECT_FALSE(is_retry_omitted());
 }
 
+TEST_F(SaturationDelayTest, ManyContendersDelayEveryRepetitionBelowSaturation) {
+  face.get_estimator().set_contenders({.max_count = 100, .count = 100});
+  run_busy_for(2s, 0.86);
+  ASSERT_EQ(get_delay(), 0s);
+  send_request();
+  EXPECT_GT(entry.upstream.retry_at, scheduler.now() + 700ms);
+  run_busy_for(1s, 0.86);
+  EXPECT_TRUE(is_retry_omitted());
+  policy.on_status(entry, {.key = entry.get_key(), .sequence = 1, .ceiling = 1});
+  EXPECT_GT(entry.upstream.retry_at, scheduler.now() + 2s);
+  // The neighbour's driver is still retrying the manifest that this symbol has overtaken.
+  policy.on_reception(*entry.upstream.neighbor, {&entry, BlockAssembler::Outcome::held, 0});
+  EXPECT_GT(entry.upstream.retry_at, scheduler.now() + 300ms);
+}
+
 // A pole that does not hear a jam loses most frames to its jammed neighbour.
 TEST_F(SaturationDelayTest, SaturatedNeighborDelaysOnlyRetriesForEnhancementLayers) {
   face.get_estimator().add_report(LinkAddress{1}, {.busy_ratio = 0.96}, scheduler.now());

@@ -29,6 +29,19 @@ TEST_F(UnicastQueueTest, SendsByLayerThenBaseLayersByDeadlineAndOthersByBid) {
   EXPECT_EQ(queue.get_delivery_count(LinkAddress{1}), 0);
 }
 
+TEST_F(UnicastQueueTest, WithManyContendersACrowdsBaseLayerPrecedesALoneViewers) {
+  face.get_estimator().set_contenders({.max_count = 72});
+  BlockRequest crowd = create_request(0, 1);
+  crowd.bids.fill(100);
+  BlockRequest lone_viewer = create_request(0, 1);
+  lone_viewer.lifetime = 2s;
+  add_delivery(queue, 1, lone_viewer);
+  add_delivery(queue, 2, crowd);
+  run_for(100ms);
+  EXPECT_EQ(symbols.front().destination, LinkAddress{2});
+  EXPECT_EQ(symbols.back().destination, LinkAddress{1});
+}
+
 TEST_F(UnicastQueueTest, RisingBidDoesNotReorderTheSegmentsOfOneFlow) {
   cache_segment(1);
   BlockRequest later = create_request(1);

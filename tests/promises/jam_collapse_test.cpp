@@ -48,7 +48,7 @@ TEST(JamCollapseTest, AJamOnASideBranchSparesAFullMainField) {
   Scenario scenario = load_side_branch_scenario();
   for (int index = 0; index < 6; ++index, ++scenario.settings.seed) {
     const CheckResult result = simulate_and_check(build_test_plan(scenario));
-    ASSERT_GT(result.summary.at("good_session_ratio").to_number<double>(), 0.9) << index;
+    ASSERT_GT(result.summary.at("good_session_ratio").to_number<double>(), 0.99) << index;
   }
 }
 

@@ -61,6 +61,19 @@ TEST(SaturatedChannelTest, LateReplyCausesNoSuspicion) {
   }
 }
 
+TEST(SaturatedChannelTest, RequestOnABusyChannelStartsProbesOnlyAfterMissedHellos) {
+  for (const double busy_ratio : {0.5, 0.8}) {
+    SilentPeerSite site(0);
+    site.pole.channel.busy_ratio = busy_ratio;
+    site.pole.channel.contenders.max_count = 72;
+    site.pole.get_router().expect_reply(site.peer.to_neighbor());
+    site.mesh.run_for(500ms);
+    EXPECT_EQ(site.count_probes() == 0, busy_ratio == 0.8);
+    site.mesh.run_for(6s);
+    EXPECT_EQ(site.pole.get_counter("routing.neighbors_lost"), 1);
+  }
+}
+
 TEST(SaturatedChannelTest, OnlyLinksIntoASaturatedAreaArePenalized) {
   const ChannelState channel{.busy_ratio = 0.95, .recent_busy_ratio = 0.95, .pause_ratio = 0.5};
   LinkCostEstimator interior({.unicast_mbps = 400});

@@ -57,6 +57,20 @@ TEST_F(StreamTreesTest, ExcludedParentIsReplacedForLaterSegments) {
   EXPECT_EQ(router.select_next_hop(tree.origin, kStream, {}), alternate);
 }
 
+TEST_F(StreamTreesTest, BranchBesideATreeAddsFewerLinksThanAWholePath) {
+  // The origin is at the west edge, and poles 49 and 59 are neighbours at the east edge.
+  const Router& router = mesh.nodes[59].get_router();
+  EXPECT_GE(router.count_added_links(tree.origin, kStream), 5);
+  tree.viewers = {&mesh.nodes[49]};
+  tree.play_segments(mesh, kStream, 3);
+  EXPECT_GE(router.count_added_links(tree.origin, kStream), 5) << "the tree has no viewers";
+  for (RouterNode& node : mesh.nodes)
+    node.get_router().set_stream_demand(kStream, tree.origin, 1, 1);
+  tree.play_segments(mesh, kStream, 3);
+  EXPECT_LE(router.count_added_links(tree.origin, kStream), 2);
+  EXPECT_GE(router.count_added_links(tree.origin, std::nullopt), 5);
+}
+
 /// A child with two equally distant parents. All three poles have viewers.
 class ParentChoiceTest : public testing::Test {
  protected:

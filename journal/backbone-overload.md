@@ -1,0 +1,120 @@
+# Base layers, requests and probes on a full backbone
+
+**Problem.** The backbone had a controller for enhancement layers and none for base layers or retries. arrival-burst had about 0.37 good sessions although it has 0.998 when the same
+viewers arrive slowly, overloaded-backbone had 0.33 and refused nobody, and jam-detour had 0.77 to 1 by seed.
+
+**Method.** Tuning used shortened runs on seed 1: *burst* is arrival-burst for 60 s with taps at 20 to 25 s, and *overload* is overloaded-backbone for 75 s with taps at 25 to 45 s. *Slow* is the
+burst's audience over 40 s. Equivalent builds differ by about 0.05 in good sessions, so one run shows only large effects. In the tuning runs a starting page was told of a refusal at once,
+which is what gives them an admitted ratio.
+
+## Where the airtime went
+
+Seconds of backbone airtime in each second, on the whole site of arrival-burst:
+
+| | base layers | requests and statuses | control | collisions among attempts |
+| --- | --- | --- | --- | --- |
+| 2 s into the burst | 1.4 to 1.7 | 0.7 to 0.8 | 0.3 | 0.22 |
+| 80 s later | 1.6 | 0.24 | 0.12 | 0.09 |
+
+- The site carries about 1.8 s of base layers, and its audience needs 1.6. A new live viewer's first two or three segments therefore take a minute to drain.
+- Of 94,000 requests in the burst, 41% were first requests. 23% repeated an unanswered one, 23% an accepted one whose data had not begun, and 8% asked for packets that were mostly still in the sender's driver.
+  A quarter of all were queries for the live edge. 18% of the base-layer frames were of segments over 2 s old.
+- Overload is local. The median pole's queue is empty throughout. The tenth of the poles at the centre hear everyone, are over 93% busy, and need 25 to 60 times a frame's airtime to send it.
+  Their base layers wait for seconds, and the poles that cause this are only 80% busy. So a sender that refuses by its own queue refuses the wrong flows.
+
+| signal, at the median, 90% and 99% of poles | slow (0.998 good) | overload | festival-1000 |
+| --- | --- | --- | --- |
+| busy ratio over 4 s | 0.74, 0.89, 0.92 | 0.83, 0.94, 0.96 | 0.45, 0.58, 0.66 |
+| oldest base layer in the queue, s | 0, 0.02, 0.4 | 0, 1.0, 5.2 | 0, 0, 0 |
+| share of the time paused | 0.65, 0.95, 1 | 1, 1, 1 | 0, 0, 0.2 |
+| transit time, s | 0.4, 0.6, 0.7 | 0.9, 1.5, 2.0 | 0.1, 0.3, 0.6 |
+
+A site that just copes and one that fails differ little in anything that an outer pole can see.
+
+## Repetitions and probes
+
+| burst, each change alone | good | stall ratio | request airtime, s |
+| --- | --- | --- | --- |
+| none | 0.36 | 0.33 | 22.0 |
+| no repetition while the own driver has a backlog | 0.38 | 0.31 | 20.9 |
+| a longer wait after a gap | 0.39 | 0.31 | 21.0 |
+| 1 s more for an accepted request | 0.43 | 0.16 | 18.0 |
+| no probes of a neighbour that was heard within 3 s | 0.42 | 0.27 | 20.8 |
+| the first three, with longer waits for a status and for the rest of a layer | 0.41 | 0.18 | 16.4 |
+| pages fetch no old uncached segment (not kept here) | 0.49 | 0.16 | 17.8 |
+| the last three rows together | 0.60 | 0.12 | 14.8 |
+
+All the waits are now one queue delay in `BackboneRecovery`, which includes the saturation delay's share. In the last row, repetitions were 24% of the requests in place of 54%.
+They end the storm, but free only a tenth of the channel.
+
+## Admission and order
+
+| overload, with the new repetitions | good | admitted good |
+| --- | --- | --- |
+| no admission | 0.35 | 0.35 |
+| and larger audiences first | 0.40 | 0.40 |
+| refuse every new flow above a load of 0.85, in deadline order | 0.52 | 0.69 |
+| and long branches from a lower load | 0.67 | 0.90 |
+| and larger audiences first | 0.70 | 0.95 |
+| the same, but queries for the live edge pass | 0.54 | 0.70 |
+| the same as two rows above, but late base layers go as video | 0.63 | 0.85 |
+
+A lone viewer of a rare feed costs five links or more, and a viewer of a popular one less than one, so the length of the branch matters most. The queries matter because they marked their paths as
+trees, which made every branch look short. `count_added_links()` now also ignores trees with no viewers. Refusing thumbnails changed nothing.
+
+That admission also refused viewers of ordinary sites, whose enhancement layers keep the channel near 0.8 with frequent pauses. It now starts only after a lasting pause:
+
+| refusals start at | overload: good, admitted | burst | open-field | long-range |
+| --- | --- | --- | --- | --- |
+| never | 0.40, 0.40 | 0.48 | 0.998 | 1.000 |
+| any load with 20% of pauses | 0.68, 0.94 | 0.58 to 0.66 | 0.979 (150 s) | 0.974 (150 s) |
+| a pause of 0.8 s at 0.86 | 0.56, 0.73 | 0.55 | 0.997 | 0.995 |
+| a pause of 1.5 s at 0.8 | 0.63, 0.85 | 0.55 | 0.993 | 0.997 |
+| a pause of 1 s at 0.9 | 0.58, 0.68 | 0.52 | | |
+| a pause of 2 s at 0.8 (kept) | 0.68 | | 1.000 | |
+
+The last two columns are 55 s of seed 11. With a pause of 1 s and 3 s at 0.9, *slow* fell from 0.998 to 0.95 and 0.97: a site at 90% of its capacity loses some viewers to any such rule.
+
+## Jams
+
+A pole at the edge of a jam scaled its probes by its jammed neighbour's idle time, and so took seconds to give it up.
+
+| jam-detour for 55 s, seeds 1, 2 and 5 | good |
+| --- | --- |
+| before (80 s) | 0.90, 0.77, 0.97 |
+| fixed probe timeouts everywhere; these [collapse a saturated site](bug-timeouts-collapse-jammed-site.md) | 1.00, 1.00 |
+| the saturation penalty from 0.92 | 0.89, 0.76 |
+| a penalty as soon as the neighbour reports 0.92; its hellos seldom get out | 1.00, 0.77, 1.00 |
+| the same from 0.87 | 1.00, 0.91, 1.00 |
+| a pole that is under 60% busy ignores its neighbour's busy time | 0.999, 0.983, 0.999 |
+
+None was kept. The three seeds had been chosen because they failed, so any change was likely to improve them. On the new seeds 21 to 23, the last row with this entry's other changes gave 0.77, 0.999 and 1.000,
+against 0.999, 1.000 and 0.999 before. About one run in three fails, so a comparison needs some 20 seeds for each variant. The poles inside the jam still wait 1.5 s for each probe, which only the second row changed.
+
+## Result
+
+Whole scenarios, on seeds that nothing was tuned on. Rows marked † still had the last change of the table above, and no report of a refusal to the page.
+
+| | before | after |
+| --- | --- | --- |
+| overloaded-backbone, seeds 21 to 23: good | 0.35, 0.33, 0.31 | 0.65, 0.68, 0.57 |
+| admitted good | the same | 0.87, 0.91, 0.78 |
+| † arrival-burst, seeds 21 to 23: good | 0.36, 0.38, 0.38 | 0.57, 0.58, 0.67 |
+| † its stall ratio | 0.13 to 0.20 | 0.010 to 0.023 |
+| † its `recovery_s` | not measured | 54 to 81 |
+| † the side-branch jam of `JamCollapseTest`: runs below 0.9 good | 15 of 30 | 2 of 12; 6 reach 0.99 |
+| † festival-full, seed 5002: good, kbps | 0.9993, 600 | 0.9991, 601 |
+| † festival-full, seed 5001 | 0.9993, 593 at 1cce79a | 0.9994, 547, with no refusal |
+
+The targets, 0.99 of the admitted and a recovery within 8 s, are missed. The lower picture on seed 5001 is not explained. open-festival, many-cameras, restart-under-load and festival-long-tail were not run.
+
+The rule about probes first applied to every site, and `AdmissionAndDampingPreventLayerHerding`, on four poles, then had two herd swings against its limit of one. Retries of so few senders cannot fill a channel,
+so all the changes are now confined to radios with over 24 possible contenders.
+
+## What stands in the way
+
+- **The first two seconds.** 200 viewers of 24 feeds fill the backbone before any pause has lasted, with the longest branches of all. Nothing ends an admitted flow; the newest and least shared should go.
+- **Walking.** A viewer whose feed is already at its pole is admitted for nothing, and needs a link at the next pole. On overload, such viewers started 372 branches against 485 admitted ones, and base layers rose from 1.7 to 2.1 s.
+- **Old segments.** With pages that start at the live edge, the early admission gave the burst 0.67 to 0.79 good and 0.78 to 0.92 admitted. But such a page has less buffer for its whole session.
+- **The signal.** Busy time says nothing where hidden senders saturate a channel at 0.55. The starved poles know of the overload from their queues, and could flag it in their airtime reports.
+- **One request for each segment.** A request and its status cost 0.34 ms, against 2.9 ms for the base layer. Those for unpublished segments could wait for another frame to the same neighbour.

@@ -1,0 +1,80 @@
+#include "forwarder/branch_admission.hpp"
+
+#include <cmath>
+
+#include "forwarder/pending_table.hpp"
+#include "forwarder/transport_tuning.hpp"
+
+namespace ridgecast {
+
+bool BranchAdmission::try_admit_request(PendingEntry& entry, const RequestTerms& terms) {
+  const bool is_playback = terms.playback_layer_count > 0;
+  // Transfers are paced instead, and have no deadline that a viewer would notice.
+  if (!is_playback && entry.segment_number != kAnySegment) return true;
+  detect_overload();
+  entry.is_branch_admitted = entry.is_branch_admitted || is_established(entry, terms) ||
+                             try_admit_branch(*entry.state.stream, is_playback);
+  if (!entry.is_branch_admitted) return false;
+  if (is_playback) entry.state.admitted_until = scheduler_.now() + 2 * kSegmentDuration;
+  return true;
+}
+
+bool BranchAdmission::is_established(const PendingEntry& entry, const RequestTerms& terms) const {
+  // Another pole's request names its target. A roaming viewer brings its layer count.
+  if (terms.target != NodeId{} || terms.established_layer_count > 0) return true;
+  if (entry.state.stream->is_running_feed()) return scheduler_.now() < entry.state.admitted_until;
+  // Each position in a clip is a flow of its own.
+  return std::ranges::any_of(std::array{1U, 2U}, [&](SegmentNumber distance) {
+    const SegmentKey key{entry.get_key().stream, entry.segment_number - distance};
+    return distance <= entry.segment_number &&
+           (store_.find_segment(key) != nullptr || entry.table.find_entry(key) != nullptr);
+  });
+}
+
+bool BranchAdmission::try_admit_branch(const Stream& stream, bool is_playback) {
+  const TimePoint now = scheduler_.now();
+  if (overloaded_at_ < now - kTransportTuning.overload_memory) return true;
+  const double spare_ratio = kTransportTuning.max_base_busy_ratio - measure_base_load();
+  if (spare_ratio < 0) {
+    full_at_ = now;
+    if (now >= next_branch_at_) delay_next_branch();
+  }
+  if (spare_ratio < 0 || now < next_branch_at_) return false;
+  // A clip's viewers are at different positions, so a branch of its tree brings them nothing.
+  const double link_count = router_.count_added_links(
+      stream.origin, stream.is_running_feed() ? std::optional(stream.id) : std::nullopt);
+  if (spare_ratio < kTransportTuning.branch_busy_margin * std::log2(link_count)) return false;
+  // All refused viewers retry, and the load that they add takes seconds to show.
+  if (is_playback && full_at_ > now - kTransportTuning.overload_memory) delay_next_branch();
+  return true;
+}
+
+void BranchAdmission::detect_overload() {
+  const TimePoint now = scheduler_.now();
+  // Enhancement layers go before viewers, so base layers first get the channel for one segment.
+  const bool is_pause_lasting = std::ranges::all_of(faces_, [&](Face* face) {
+    return face->get_pause().get_elapsed_time(now) >= kSegmentDuration;
+  });
+  if (is_pause_lasting && measure_base_load() > kTransportTuning.overload_busy_ratio)
+    overloaded_at_ = now;
+}
+
+double BranchAdmission::measure_base_load() const {
+  double load = faces_.empty() ? 0 : 1;
+  for (Face* face : faces_) {
+    // A sender with few contenders can use all of its channel, and refuses flows itself.
+    if (!face->is_contended_backbone()) return 0;
+    const ChannelState& channel = face->get_channel();
+    // With few pauses, it is enhancement layers that fill the channel.
+    if (channel.pause_ratio < kTransportTuning.min_pause_ratio) return 0;
+    load = std::min(load, std::max({channel.busy_ratio, channel.recent_busy_ratio,
+                                    channel.neighbor_total.busy_ratio}));
+  }
+  return load;
+}
+
+void BranchAdmission::delay_next_branch() {
+  next_branch_at_ = scheduler_.now() + random_.draw_duration(0s, kTransportTuning.max_branch_delay);
+}
+
+}  // namespace ridgecast
