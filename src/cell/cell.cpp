@@ -3,7 +3,7 @@
 #include <cmath>
 #include <utility>
 
-#include "content/stream.hpp"
+#include "content/playout_target.hpp"
 #include "link/airtime.hpp"
 
 namespace ridgecast::cell {
@@ -148,6 +148,7 @@ void Cell::set_late(bool is_late) {
 
 void Cell::record_slack(Duration slack) {
   slack_ = slack;
+  min_slack_ = std::min(min_slack_, slack);
   if (slack < kTuning.min_slack) low_slack_until_ = environment_.now() + kSegmentDuration;
 }
 
@@ -233,6 +234,12 @@ void Cell::record_transfer(const Client& client, Duration elapsed, TransferState
   }
   environment_.counters.increment("cell.slow_phones");
   disassociate_station(*viewer->station);
+}
+
+Duration Cell::take_lateness() {
+  const Duration slack = std::exchange(min_slack_, Duration::max());
+  return std::max(PlayoutTarget{}.get_deadline_margin() / 2 - slack,
+                  needs_channel_pause() ? PauseController::kCheckInterval / 2 : 0s);
 }
 
 bool Cell::needs_channel_pause() const {

@@ -73,9 +73,9 @@ class Cell {
   /// Reports for how long a segment has been in transit to `client`. A phone that is far slower
   /// than the others hears a hidden pole or has a weak signal, so it is sent to another pole.
   void record_transfer(const Client& client, Duration elapsed, TransferState state);
-  /// Returns true if a phone has just starved beside a neighbour on the same channel, or while such
-  /// neighbours add more than `steering_load`. All these poles must then pause enhancement layers.
-  bool needs_channel_pause() const;
+  /// Returns the lateness for which the radio must pause enhancement layers, or 0. That is by how
+  /// much browsers' slack has fallen short since the previous call, or a neighbour's interference.
+  Duration take_lateness();
   bool has_departed(const Client& client);
 
   Face& get_face() { return face_; }
@@ -96,6 +96,9 @@ class Cell {
   double compute_load(double browser_byte_rate);
   /// Returns how much higher that load is at TCP's usual goodput, or 0 if it is lower.
   double compute_goodput_error(double browser_byte_rate);
+  /// Returns true if a phone has just starved beside a neighbour on the same channel, or while such
+  /// neighbours add more than `steering_load`. All these poles must then pause enhancement layers.
+  bool needs_channel_pause() const;
   bool has_low_slack() const { return environment_.now() < low_slack_until_; }
   bool is_late() const { return environment_.now() < late_until_; }
   /// Returns true once all transfers have stopped, and during the burst of arrivals that follows.
@@ -135,6 +138,8 @@ class Cell {
   TimePoint arrivals_until_ = TimePoint::min();
   TimePoint starved_until_ = TimePoint::min();
   Duration slack_ = Duration::max();
+  /// The least slack since take_lateness() was last called.
+  Duration min_slack_ = Duration::max();
   TimePoint low_slack_until_ = TimePoint::min();
   TimePoint late_since_;
   TimePoint late_until_ = TimePoint::min();

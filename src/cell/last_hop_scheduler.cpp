@@ -168,8 +168,6 @@ void LastHopScheduler::check_slack() {
   const Duration slack = responses_->compute_slack();
   cell_->set_late(slack < 0s);
   cell_->record_slack(slack);
-  cell_->get_face().get_pause().record_lateness(PlayoutTarget{}.get_deadline_margin() / 2 - slack,
-                                                environment_.now());
 }
 
 }  // namespace ridgecast::cell

@@ -43,7 +43,7 @@ class LastHopScheduler {
   bool is_channel_shared() const { return cell_->get_face().get_estimator().is_channel_shared(); }
   /// Gives the cell the state of the ResponseQueue, at most once in each socket poll period.
   void update_cell();
-  /// Tells the cell, and pauses enhancement layers, if waiting responses are short of time.
+  /// Tells the cell whether waiting responses are short of time.
   void check_slack();
 
   Environment& environment_;

@@ -263,11 +263,12 @@ Duration FaceScheduler::measure_lateness() {
 }
 
 Duration FaceScheduler::estimate_request_lateness() {
+  const Duration cell_lateness = cell_ != nullptr ? cell_->take_lateness() : 0s;
   if (unicasts_.poll_base_slowdown()) return PauseController::kMaxPause;
   if (table_.get_free_count() < kTransportTuning.min_free_entry_count &&
       !table_.get_entries().empty())
     return PauseController::kMaxPause;
-  if (cell_ != nullptr && cell_->needs_channel_pause()) return PauseController::kCheckInterval / 2;
+  if (cell_lateness > 0s) return std::max(cell_lateness, PauseController::kCheckInterval / 2);
   if (cell_ != nullptr && flows_.has_node_flows() &&
       !cell_->admit_node(kTransportTuning.admission_reserve_airtime))
     return PauseController::kCheckInterval / 2;

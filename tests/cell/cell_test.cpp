@@ -268,6 +268,22 @@ TEST_F(CellWithNeighborTest, StarvationPausesEnhancementLayersBeforeItRefusesBro
   EXPECT_LT(face.get_pause().get_end(), scheduler.now());
 }
 
+TEST_F(CellWithNeighborTest, AShortSlackPausesEnhancementLayersOnce) {
+  FaceScheduler face_scheduler(
+      environment, table, streams, face, options, HUGE_VAL, [](const AirtimeReport&, bool) {},
+      &cell);
+  face_scheduler.start_updates();
+  cell.record_slack(500ms);
+  run_for(1s);
+  EXPECT_EQ(face.get_pause().get_end(), TimePoint{});
+  cell.record_slack(0s);
+  cell.record_slack(2s);
+  run_for(2 * PauseController::kCheckInterval);
+  EXPECT_GT(face.get_pause().get_neighbor_end(), scheduler.now() + 500ms);
+  run_for(PauseController::kMaxPause);
+  EXPECT_LT(face.get_pause().get_end(), scheduler.now());
+}
+
 TEST_F(CellWithNeighborTest, RefusingAllBrowsersForAHiddenPoleIsNoOutage) {
   cell.record_transfer(create_client(2), 100ms, TransferState::complete);
   for (int step = 0; step < 10; ++step) {
