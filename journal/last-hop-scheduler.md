@@ -19,3 +19,18 @@ the result is a `LayerPlan`. `TransferMonitor` took the acknowledgements, the li
 | room for roaming viewers | `Cell::admit_browser()` |
 
 **Check.** The event histories are byte-identical to those before the change in the 16 runs of [playout-cursor.md](playout-cursor.md).
+
+**The pause.** The scheduler first still wrote the radio's pause state. It now gives `Cell` the slack, and `FaceScheduler` reads the lateness every 100 ms with its other triggers. Browsers lose nothing by that
+delay, because a slack below 1 s already leaves no spare bytes for their enhancement layers. On front-row and main-stage, seeds 21 to 23, good sessions and kbps are unchanged.
+
+**Not removed: `SharedFetch`.** It still merges the players' requests for a segment in front of the forwarder's pending table, but it decides nothing. Some table must hold the prefetches. I expected a fetch for each
+player to ask the backbone again for refused layers, but that was wrong on these sites (seeds 21 to 23):
+
+| | narrow-channels x 0.35, shared | a fetch for each player | front-row x 0.3, shared | a fetch for each player |
+| --- | --- | --- | --- | --- |
+| good sessions | 0.987, 0.968, 0.989 | 0.993, 0.973, 0.988 | 1.000, 0.998, 0.998 | 1.000, 0.998, 1.000 |
+| kbps | 552, 480, 524 | 521, 467, 553 | 1,011, 1,129, 1,067 | 998, 1,124, 1,123 |
+| backbone requests, s | 8.3 to 8.6 | 8.3 to 8.4 | 1.2 | 1.2 |
+| peak of the pending table, kB | 48 | 65 | 10 | 63 |
+
+So its list of waiters can probably go. Before that, measure a real pole's CPU, and its pending table with 800 pages.
