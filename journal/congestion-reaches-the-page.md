@@ -6,7 +6,7 @@ as if its pole had gone, and its session counted as admitted. Each retry was als
 **Decision.** A page that has had nothing to play for 1.5 s gets `congestion` once, and then behaves like a refused one. Before that, a
 retry may still give it a good start. The charge is refunded, and a stock player gets `Retry-After`.
 
-**Measured** on a chain of three 12 Mbit/s hops that carries about seven base layers, with 14 feeds of 10 viewers, seeds 11 to 20, and with the backoff below:
+**Measured** on a chain of three 12 Mbit/s hops that carries about seven base layers, with 14 feeds of 10 viewers, seeds 11 to 20, and with the backoff below, which was later removed:
 
 | | before | after |
 | --- | --- | --- |

@@ -21,7 +21,7 @@ the result is a `LayerPlan`. `TransferMonitor` took the acknowledgements, the li
 **Check.** The event histories are byte-identical to those before the change in the 16 runs of [playout-cursor.md](playout-cursor.md).
 
 **The pause.** The scheduler first still wrote the radio's pause state. It now gives `Cell` the slack, and `FaceScheduler` reads the lateness every 100 ms with its other triggers. Browsers lose nothing by that
-delay, because a slack below 1 s already leaves no spare bytes for their enhancement layers. On front-row and main-stage, seeds 21 to 23, good sessions and kbps are unchanged.
+delay, because a slack below 1 s already leaves no spare bytes for their enhancement layers. On front-row and main-stage, seeds 21 to 23, every session is unchanged. On overfull-poles, seeds 21 and 22, good sessions go from 0.463 and 0.464 to 0.462 and 0.464.
 
 **Not removed: `SharedFetch`.** It still merges the players' requests for a segment in front of the forwarder's pending table, but it decides nothing. Some table must hold the prefetches. I expected a fetch for each
 player to ask the backbone again for refused layers, but that was wrong on these sites (seeds 21 to 23):

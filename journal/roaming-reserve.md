@@ -39,7 +39,9 @@ with room, which its phones cannot hear. Counting only playing arrivals seemed e
 | main-stage-failure | 0.997, 0.990, 0.988 | the same | 0.997, 0.991, 0.990 | the same |
 | reluctant-phones | 0.979, 0.979, 0.977 | 0.979, 0.979, 0.969 | 0.983, 0.982, 0.980 | 0.983, 0.982, 0.975 |
 
+The whole settled-crowd has 0.974 good sessions and an admitted ratio of 0.999 on seed 11. It was not run without the change; 1cce79a had 0.93 and 0.94 on another seed.
+
 **Cost and limits.** An overfull pole plays 3 to 4% less video in all. Two poles with 700 viewers who walk at 0.8 m/s reach an admitted ratio of only 0.95 to 0.98 (0.63 to 0.95 before; eight seeds).
-The settled crowd's good sessions stay at 0.9, because the reserve refuses viewers and adds no capacity. Nodes are admitted as before.
+The settled stage's good sessions stay at 0.9, because the reserve refuses viewers and adds no capacity. Nodes are admitted as before.
 
 **Test.** `BrowserAdmissionTest.AdmittedViewersKeepPlayingAsTheyWalkBetweenFullPoles`.
