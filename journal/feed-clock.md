@@ -62,6 +62,24 @@ Timing is recorded when both tracks pass a boundary, in `record_complete_segment
 | One of 600 pictures was lost at half speed | I blamed the 100 ms tolerance for late frames, which was only a part. The padding is rounded to whole frames, and the picture went to the unrounded time. |
 | A source without sound was "8.8 s late" at its start | FLV and MPEG-TS declare no tracks, so the first segments wait for audio. That wait no longer counts. |
 
+## Regressions that a comparison with the earlier code found
+
+The same 30 s, with a flash and a tone every 3 s and correct timestamps, went through both versions in 66 ways: containers, pipes, SRT, RTMP, bursts, stalls and frame rates. These are single runs on loaded cores.
+The earlier code shifted no track in any of them.
+
+| source | with the first `FeedClock` | cause | now |
+| --- | --- | --- | --- |
+| fragmented MP4, with fragments of 5 s after twelve of 0.5 s | 4.4 s inserted, tracks up to 1.1 s apart | The timeout was four times the longest fragment so far, and a fragment that exceeded it never raised it | MP4 keeps the wait of 6 s; exact |
+| 2 pictures a second that start 15 s behind the sound, from x264's look-ahead, and catch up | sound shifted by 14.4 s | Any change of the first skew counted as a clock's error | A skew between the first one and zero is accepted; exact |
+| 2 pictures a second, of which a decoder holds four (in virtual time) | pictures 0.47 s late | The held pictures took longer than the timeout of 1.5 s | The timeout includes them, down to one picture a second; exact |
+| no sound, and a stall that starts at 1 of 16 positions in a window | 2 s of repeated pictures after a stall of 2.5 s | The burst's first frame was a window by itself, and looked like a slow clock | Two windows in a row must have a deficit; none |
+| bursts of 4 s | a warning and a recovery every 4 s | The last segment of each burst is on time | A recovery takes three segments; one warning |
+
+Accepting the smaller skew while a correction is in force was wrong: it kept audio that is always 8 s late from returning to its timestamps after the first padding.
+
+One difference remains. Pictures that ffmpeg's multiplexer delivered up to 2.4 s late, as their rate fell from 30 to 3 a second, were up to 1 s behind the sound for some seconds, and 1 s was inserted.
+That is the price of the short timeout, which keeps a still screen from stalling its viewers.
+
 ## Limits
 
 - A track whose delivery becomes later by over 1 s, and stays so, cannot be told from one whose clock stopped. It is shifted, with a notice.

@@ -145,6 +145,7 @@ def test_an_rtmp_port_is_open_when_its_sender_leaves(publisher: Node, tmp_path: 
     assert second_sender.poll() is None
     command.send_signal(signal.SIGINT)
     assert command.wait(timeout=60) == 0
+    assert "Immediate exit" not in log_path.read_text()
     second_sender.kill()
 
 

@@ -223,6 +223,8 @@ bool Demuxer::is_audio_expected() const {
                                             std::ranges::all_of(packet_counts_, is_starting));
 }
 
+bool Demuxer::is_fragmented() const { return context_->iformat == av_find_input_format("mp4"); }
+
 bool Demuxer::is_open() const {
   return read_status_ >= 0 && !is_interrupted_ &&
          (context_->pb == nullptr || context_->pb->eof_reached == 0);

@@ -38,6 +38,8 @@ class Demuxer {
   /// Returns true if there is an audio track, or if a format that declares no tracks has only just
   /// begun. A track can still appear after this returns false.
   bool is_audio_expected() const;
+  /// Returns true for MP4, whose tracks alternate in chunks as long as a key frame interval.
+  bool is_fragmented() const;
   /// Returns a notice for each track whose packets have been dropped so far.
   const std::set<std::string>& get_track_notices() const { return track_notices_; }
   /// Returns the next packet of either track, with timestamps in kMicroseconds, or null at the end

@@ -54,10 +54,12 @@ void FeedClock::close_window(Duration arrival_time) {
   // The lead of a fast clock must not accumulate, or it would suppress the slate.
   if (deficit < 0s && origin_)
     *origin_ -= std::min(-deficit, duration_cast<Duration>(elapsed * kMaxSlewRate));
-  is_slewing_ = deficit > kMaxClockDeficit;
+  // The first frame of a burst can close a window, so one window's deficit proves nothing.
+  const bool was_slewing = std::exchange(is_slewing_, deficit > kMaxClockDeficit);
   // Repeated pictures are harmless, whereas gaps in the sound would damage the recording.
   const Duration delay = get_source_delay();
-  if (delay > std::exchange(previous_delay_, delay) && is_slewing_ && !aligner_.has_audio())
+  if (delay > std::exchange(previous_delay_, delay) && was_slewing && is_slewing_ &&
+      !aligner_.has_audio())
     aligner_.delay_video(deficit - kMaxClockDeficit);
 }
 

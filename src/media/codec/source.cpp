@@ -56,6 +56,8 @@ void Source::read_runs() {
 }
 
 void Source::report_failure(const std::exception& failure) {
+  // A stop interrupts the listener that waits for the next sender.
+  if (should_stop()) return;
   if (std::exchange(last_failure_, failure.what()) != failure.what()) {
     options_.on_notice("Waiting for the source: " + last_failure_);
   }
@@ -127,6 +129,7 @@ void Source::read_run() {
 }
 
 void Source::decode_run(Demuxer& demuxer) {
+  const bool is_fragmented = demuxer.is_fragmented();
   // It precedes the decoder, which refers to its streams.
   std::optional<PacketBuffer> buffer;
   if (options_.is_real_time()) buffer.emplace(demuxer, [&] { return read_packet(demuxer); });
@@ -134,7 +137,8 @@ void Source::decode_run(Demuxer& demuxer) {
   const auto push_frame = [&](FramePtr frame) {
     if (rejected_run_index_ == run_count_)
       throw_invalid_input("{} was refused", options_.input.display_name);
-    frames_.push({std::move(frame), run_count_, input.is_audio_expected, input.arrival_time});
+    frames_.push(
+        {std::move(frame), run_count_, input.is_audio_expected, input.arrival_time, is_fragmented});
   };
   RunDecoder decoder(options_, push_frame, std::bind_front(&Source::report_once, this));
   while (auto next_input = buffer ? buffer->pop_packet() : read_packet(demuxer)) {

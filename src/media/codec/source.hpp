@@ -18,6 +18,8 @@ struct SourceFrame {
   bool is_audio_expected = false;
   /// Of the packet that made the decoder output the frame.
   Duration arrival_time{};
+  /// See Demuxer::is_fragmented().
+  bool is_fragmented = false;
 };
 
 /// Demuxes and decodes an input on its own thread, reconnecting or looping as `options` asks.

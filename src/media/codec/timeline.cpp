@@ -57,7 +57,7 @@ void Timeline::add_frame(SourceFrame source_frame) {
   } else {
     add_picture(std::move(source_frame.frame));
   }
-  pad_lagging_track(source_frame.is_audio_expected);
+  pad_lagging_track(source_frame.is_audio_expected, source_frame.is_fragmented);
 }
 
 void Timeline::create_ladder(const AVFrame& first_picture) {
@@ -301,12 +301,14 @@ void Timeline::output_silence_until(std::int64_t sample_index) {
   }
 }
 
-void Timeline::pad_lagging_track(bool is_audio_expected) {
+void Timeline::pad_lagging_track(bool is_audio_expected, bool is_fragmented) {
   if (!run_offset_) return;
   const Duration leading_time = get_frames_duration(get_leading_frame_count());
   const auto advance_padding = [&](TrackLag& lag) {
-    const auto timeout =
-        clock_ != nullptr ? clock_->get_track_timeout(&lag == &audio_lag_) : std::nullopt;
+    // The length of earlier fragments does not limit that of the next one.
+    const auto timeout = clock_ != nullptr && !is_fragmented
+                             ? clock_->get_track_timeout(&lag == &audio_lag_)
+                             : std::nullopt;
     return std::llround(to_frames(lag.advance_padding(leading_time, timeout)));
   };
   repeat_picture_until(advance_padding(video_lag_));

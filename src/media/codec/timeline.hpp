@@ -67,7 +67,7 @@ class Timeline {
   void output_audio(AVFrame& audio);
   void repeat_picture_until(std::int64_t frame_index);
   void output_silence_until(std::int64_t sample_index);
-  void pad_lagging_track(bool is_audio_expected);
+  void pad_lagging_track(bool is_audio_expected, bool is_fragmented);
 
   FrameSize max_size_;
   /// The largest picture that the ladder was made for, or that a notice has reported.

@@ -23,6 +23,8 @@ constexpr unsigned kMinSampleCount = 8;
 constexpr Duration kMinWindowDuration = 250ms;
 /// A longer interval between two frames is a pause, such as that of a still screen.
 constexpr Duration kMaxFrameInterval = 500ms;
+/// The feed waits for the held pictures of a source that sends at least one in this interval.
+constexpr Duration kMaxHeldPictureInterval = 1100ms;
 constexpr Duration kRoundingError = 5ms;
 /// A larger correction of the audio is made at once, because resampling would take minutes.
 constexpr Duration kMaxSlewedAudioCorrection = 200ms;
@@ -111,7 +113,8 @@ void TrackAligner::evaluate_window(Window window) {
     baseline_ = {is_plausible ? median : 0s, window_tolerance, window.min_video_lag};
   }
   const Duration correction = get_relative_correction();
-  const Duration expected_skew = baseline_->skew + correction;
+  const Duration expected_skew =
+      correction == 0s ? get_plausible_skew(median) : baseline_->skew + correction;
   const Duration tolerance = std::max(baseline_->tolerance, window_tolerance) +
                              (correction == 0s ? kMaxMultiplexingSkew : 0s);
   const Duration error = median - expected_skew;
@@ -125,6 +128,12 @@ void TrackAligner::evaluate_window(Window window) {
   // The wall clock is the witness: the video has kept to it while the audio gradually ran ahead.
   correct_skew(error, abs(video_lag_growth) < abs(error) / 4 &&
                           abs(error) < tolerance + kMaxMultiplexingSkew / 2);
+}
+
+Duration TrackAligner::get_plausible_skew(Duration skew) const {
+  const Duration initial_skew = baseline_.value().skew;
+  if (abs(initial_skew) <= kMaxMultiplexingSkew) return initial_skew;
+  return std::clamp(skew, std::min(initial_skew, Duration{}), std::max(initial_skew, Duration{}));
 }
 
 void TrackAligner::correct_skew(Duration error, bool is_audio_clock_fast) {
@@ -161,11 +170,15 @@ Duration TrackAligner::get_interleaving_timeout() const {
 }
 
 std::optional<Duration> TrackAligner::get_track_timeout(bool is_audio) const {
+  const bool has_held_pictures = !is_audio && video_.interval <= kMaxHeldPictureInterval;
+  const Duration min_timeout =
+      has_held_pictures ? kMaxMultiplexingSkew + kHeldPictureCount * video_.interval : 0s;
   if (baseline_) {
-    return get_interleaving_timeout() +
+    return std::max(get_interleaving_timeout(), min_timeout) +
            std::max(is_audio ? baseline_->skew : -baseline_->skew, Duration{});
   }
-  if (!is_audio && video_.interval > kMaxFrameInterval) return kMinTrackTimeout;
+  if (!is_audio && video_.interval > kMaxFrameInterval)
+    return std::max(kMinTrackTimeout, min_timeout);
   return std::nullopt;
 }
 

@@ -73,6 +73,9 @@ class TrackAligner {
   static Duration move_out_of_padding(Track& track, const FrameTiming& frame);
   void sample_skew(const FrameTiming& picture);
   void evaluate_window(Window window);
+  /// Returns the value nearest to `skew` that needs no clock error. A track that started late, as
+  /// behind an encoder's look-ahead, may catch up.
+  Duration get_plausible_skew(Duration skew) const;
   void correct_skew(Duration error, bool is_audio_clock_fast);
   /// Returns how much more the audio is delayed than the video, with the pending corrections.
   Duration get_relative_correction() const;

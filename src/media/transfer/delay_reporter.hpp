@@ -18,6 +18,8 @@ class DelayReporter {
  private:
   /// Present while the feed is late.
   std::optional<FeedDelay> reported_delay_;
+  /// Counts the consecutive segments that were on time.
+  unsigned on_time_count_ = 0;
 };
 
 }  // namespace ridgecast::media

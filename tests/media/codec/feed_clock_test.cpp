@@ -91,7 +91,7 @@ class FeedClockTest : public testing::Test {
       now = arrival_time;
       FramePtr frame = event.is_audio ? create_audio(event) : create_picture(event);
       frame->pts = from_seconds(event.timestamp_s).count();
-      timeline.add_frame({std::move(frame), 1, audio.has_value(), now});
+      timeline.add_frame({std::move(frame), 1, audio.has_value(), now, is_fragmented});
       if (timeline.is_in_run()) clock.record_progress(timeline.get_leading_frame_count(), now);
       record_deficit();
     }
@@ -148,6 +148,7 @@ class FeedClockTest : public testing::Test {
     EXPECT_LT(clock.get_source_delay(), 1s);
   }
 
+  bool is_fragmented = false;
   Duration now{};
   double marker_s = 0;
   int sent_count = 0;
@@ -190,6 +191,19 @@ TEST_F(FeedClockTest, LeavesAFragmentedContainerAlone) {
                .get_arrival_time = [&](double time_s) { return get_fragment_end(time_s) + 0.01; }});
   expect_all_pictures_in_sync(0.04);
   EXPECT_NEAR(sound_s, 60, 0.1);
+  EXPECT_THAT(notices, IsEmpty());
+}
+
+TEST_F(FeedClockTest, WaitsForAFragmentThatIsMuchLongerThanTheEarlierOnes) {
+  const auto get_fragment_end = [](double time_s) {
+    const double duration_s = time_s < 10 ? 0.5 : 5;
+    return (std::floor(time_s / duration_s) + 1) * duration_s;
+  };
+  is_fragmented = true;
+  run_feed(30, {},
+           TrackModel{.get_arrival_time = [&](double time_s) { return get_fragment_end(time_s); }});
+  expect_all_pictures_in_sync(0.04);
+  EXPECT_NEAR(loud_s.value(), marker_s, 0.04);
   EXPECT_THAT(notices, IsEmpty());
 }
 
@@ -286,6 +300,40 @@ TEST_F(FeedClockTest, AudioThatIsAlwaysLateKeepsItsTimestamps) {
   EXPECT_NEAR(sound_s, 40, 0.1);
 }
 
+TEST_F(FeedClockTest, VideoThatStartsLateAndCatchesUpKeepsItsTimestamps) {
+  run_feed(40,
+           {.get_arrival_time = [](double time_s) { return std::max(time_s, 4 + time_s * 0.8); }},
+           TrackModel{});
+  expect_all_pictures_in_sync(0.04);
+  EXPECT_NEAR(loud_s.value(), marker_s, 0.04);
+  EXPECT_EQ(clock.get_correction(true), clock.get_correction(false));
+}
+
+TEST_F(FeedClockTest, SlowPicturesThatADecoderHoldsKeepTheirTimestamps) {
+  // From 10 s on there are two pictures a second, and the newest four are held.
+  run_feed(40,
+           {[](double time_s) { return time_s < 10 ? time_s : std::floor(time_s * 2) / 2 + 0.01; },
+            [](double time_s) { return time_s + std::clamp(time_s - 10, 0.0, 2.0); }},
+           TrackModel{});
+  EXPECT_EQ(shown_count, sent_count);
+  EXPECT_NEAR(bright_s.value(), marker_s, 0.04);
+  EXPECT_NEAR(loud_s.value(), marker_s, 0.04);
+}
+
+class StallStartTest : public FeedClockTest, public testing::WithParamInterface<int> {};
+
+TEST_P(StallStartTest, AStallOfASourceWithoutAudioRepeatsNoPicture) {
+  const double start_s = 2 + 1.0 * GetParam() / kFrameRate;
+  const auto get_arrival_time = [&](double time_s) {
+    return time_s < start_s ? time_s : std::max(time_s, start_s + 2.5);
+  };
+  run_feed(8, {.get_arrival_time = get_arrival_time}, std::nullopt);
+  EXPECT_EQ(timeline.get_leading_frame_count(), sent_count);
+}
+
+// The stall starts at each frame of one of the clock's windows.
+INSTANTIATE_TEST_SUITE_P(Frames, StallStartTest, testing::Range(0, 16));
+
 TEST_F(FeedClockTest, AStalledSenderLosesNothingAndIsOnTimeAfterItsBurst) {
   const TrackModel track{.get_arrival_time = stall_track(20)};
   run_feed(45, track, track);
@@ -319,7 +367,7 @@ TEST_F(FeedClockTest, RepeatedStallsDoNotAccumulate) {
   const TrackModel track{
       .get_arrival_time = [](double time_s) { return std::ceil(time_s / 5) * 5; }};
   run_feed(100, track, track);
-  EXPECT_NEAR(timeline.get_complete_frame_count(), 102 * 30, 15);
+  EXPECT_NEAR(timeline.get_complete_frame_count(), 102 * 30, 8);
 }
 
 TEST(PipePacerTest, FollowsTheVideoAndDuringAStillTheAudio) {

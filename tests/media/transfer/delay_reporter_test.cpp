@@ -25,8 +25,19 @@ TEST(DelayReporter, ReportsEachDoublingEachNewCauseAndTheRecovery) {
   EXPECT_FALSE(reporter.record_delay({5s}));
   EXPECT_THAT(reporter.record_delay({6s}), Optional(HasSubstr("6.0 s late")));
   EXPECT_THAT(reporter.record_delay({6s, DelayCause::source}), Optional(HasSubstr("its source")));
+  EXPECT_FALSE(reporter.record_delay({200ms}));
+  EXPECT_FALSE(reporter.record_delay({200ms}));
   EXPECT_THAT(reporter.record_delay({200ms}), Optional(HasSubstr("on time again")));
   EXPECT_FALSE(reporter.record_delay({200ms}));
+}
+
+TEST(DelayReporter, WarnsOnceOfASourceThatArrivesInBursts) {
+  DelayReporter reporter;
+  EXPECT_TRUE(reporter.record_delay({4200ms}));
+  for (int index = 0; index < 10; ++index) {
+    for (const Duration delay : {2200ms, 200ms, 4200ms})
+      EXPECT_FALSE(reporter.record_delay({delay}));
+  }
 }
 
 }  // namespace
