@@ -91,15 +91,18 @@ def test_a_congested_backbone_has_its_own_message_and_no_offer_of_sound(site: Si
     with open_page() as page:
         page.load_url(f"{festival.url}/#{CLIP}")
         page.wait_for_text("Nothing is published")
-        # The pole repeats its own error on a new connection, so the overlay is read at once.
+        # The pole repeats its own error on a new connection, which can replace an injected one
+        # before the page has shown it.
         overlay_text = page.evaluate_script(
             """new Promise((resolve) => {
               const player = document.querySelector(".player");
               new MutationObserver(() => resolve(player.querySelector(".overlay").textContent))
                 .observe(player, { attributeFilter: ["data-phase"] });
-              const { request } = channelLog.findLast((message) => message.type === "error");
-              const data = JSON.stringify({ type: "error", code: "congestion", request });
-              sockets.findLast((socket) => socket.onmessage).onmessage({ data });
+              setInterval(() => {
+                const { request } = channelLog.findLast((message) => message.type === "error");
+                const data = JSON.stringify({ type: "error", code: "congestion", request });
+                sockets.findLast((socket) => socket.onmessage)?.onmessage({ data });
+              }, 50);
             })"""
         )
         assert overlay_text.startswith("The network has no room for this video.")
