@@ -64,7 +64,7 @@ Timing is recorded when both tracks pass a boundary, in `record_complete_segment
 
 ## Regressions that a comparison with the earlier code found
 
-The same 30 s, with a flash and a tone every 3 s and correct timestamps, went through both versions in 66 ways: containers, pipes, SRT, RTMP, bursts, stalls and frame rates. These are single runs on loaded cores.
+The same 30 s, with a flash and a tone every 3 s and correct timestamps, went through both versions in about 80 ways: containers, pipes, SRT, RTMP, bursts, stalls and frame rates. These are single runs on loaded cores.
 The earlier code shifted no track in any of them.
 
 | source | with the first `FeedClock` | cause | now |
@@ -73,6 +73,7 @@ The earlier code shifted no track in any of them.
 | 2 pictures a second that start 15 s behind the sound, from x264's look-ahead, and catch up | sound shifted by 14.4 s | Any change of the first skew counted as a clock's error | A skew between the first one and zero is accepted; exact |
 | 2 pictures a second, of which a decoder holds four (in virtual time) | pictures 0.47 s late | The held pictures took longer than the timeout of 1.5 s | The timeout includes them, down to one picture a second; exact |
 | no sound, and a stall that starts at 1 of 16 positions in a window | 2 s of repeated pictures after a stall of 2.5 s | The burst's first frame was a window by itself, and looked like a slow clock | Two windows in a row must have a deficit; none |
+| a raw H.264 file in a live pipe | 30 s published in 6 s | Only packets with a timestamp were paced | Their durations are summed and paced |
 | bursts of 4 s | a warning and a recovery every 4 s | The last segment of each burst is on time | A recovery takes three segments; one warning |
 
 Accepting the smaller skew while a correction is in force was wrong: it kept audio that is always 8 s late from returning to its timestamps after the first padding.

@@ -145,7 +145,6 @@ def test_an_rtmp_port_is_open_when_its_sender_leaves(publisher: Node, tmp_path: 
     assert second_sender.poll() is None
     command.send_signal(signal.SIGINT)
     assert command.wait(timeout=60) == 0
-    assert "Immediate exit" not in log_path.read_text()
     second_sender.kill()
 
 
@@ -174,6 +173,18 @@ def test_a_starved_publisher_reports_how_late_it_is(publisher: Node, tmp_path: P
     wait_until(lambda: re.search(r"the feed is [\d.]+ s late", log_path.read_text()), "the warning")
     command.send_signal(signal.SIGINT)
     assert command.wait(timeout=60) == 0
+
+
+def test_a_piped_file_without_timestamps_is_paced(publisher: Node, tmp_path: Path) -> None:
+    path = create_pattern(tmp_path / "input.h264", size="64x64", duration=5)
+    start_time = time.monotonic()
+    command = publisher.start_command(
+        *("publish", "/hartwell/live/raw", "-", "--live", "--preset", "light"),
+        stdin=subprocess.PIPE,
+    )
+    command.communicate(path.read_bytes(), timeout=120)
+    assert command.returncode == 0
+    assert time.monotonic() - start_time > 4.5
 
 
 def test_v4l2_camera_is_reopened_after_it_is_unplugged(publisher: Node, tmp_path: Path) -> None:

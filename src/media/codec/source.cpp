@@ -151,10 +151,13 @@ void Source::decode_run(Demuxer& demuxer) {
 }
 
 void Source::pace_pipe(const AVPacket& packet, bool is_audio) {
-  if (packet.dts == AV_NOPTS_VALUE) return;
+  const bool is_timed = packet.dts != AV_NOPTS_VALUE;
+  if (!is_timed && is_audio) return;
+  if (!is_timed) untimed_duration_ += Duration(packet.duration);
+  PipePacer& pacer = is_timed ? pipe_pacer_ : untimed_pacer_;
+  const Duration timestamp = is_timed ? Duration(packet.dts) : untimed_duration_;
   const Duration due_time =
-      start_time_ +
-      pipe_pacer_.get_due_time(is_audio, Duration(packet.dts), get_monotonic_time() - start_time_);
+      start_time_ + pacer.get_due_time(is_audio, timestamp, get_monotonic_time() - start_time_);
   while (get_monotonic_time() < due_time && !should_stop())
     std::this_thread::sleep_for(std::min(due_time - get_monotonic_time(), kSenderPollInterval));
 }

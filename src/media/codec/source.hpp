@@ -60,6 +60,9 @@ class Source {
   std::string last_failure_;
   Duration start_time_ = get_monotonic_time();
   PipePacer pipe_pacer_;
+  /// Pictures without timestamps, such as those of raw H.264, are paced by their total duration.
+  PipePacer untimed_pacer_;
+  Duration untimed_duration_{};
   /// When reading ends, once a stop has been requested.
   mutable std::atomic<Duration> stop_time_ = Duration::max();
   std::mutex notices_mutex_;
