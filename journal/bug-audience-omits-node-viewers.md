@@ -25,6 +25,9 @@ poles every 30 s about 1.5 times. A report now counts for one interval and 0.5 s
 
 **Cost.** One unicast with about 15 bytes of content every 10 s for each watching node, which is 18 frames a second on a pole with 180 of them. Its airtime was not measured.
 
+**Invented stages.** A report names its stage, which a page cannot, and one device can pose as many phones. A telemetry report that is too large merges one stage at a time, and is encoded again after each.
+With 800, 4,000 and 8,168 invented stages, one report took 0.03, 0.44 and 1.6 s of CPU time, and the ledger's budgets allow about 39,000. The ledger now merges all but 127 in one pass first.
+
 **Not done.** The simulator's phones still call `Consumer::start_session`, so they send no report and a simulated map omits them. The change is one line in `src/testbed/workload/workload.cpp`, but it shifts
 every seeded run with nodes.
 

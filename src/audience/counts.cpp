@@ -38,4 +38,14 @@ bool merge_smallest_stage(std::vector<StageAudience>& stages) {
   return true;
 }
 
+void limit_stage_count(std::vector<StageAudience>& stages, std::size_t max_count) {
+  if (stages.size() <= max_count) return;
+  const auto last_kept = stages.begin() + static_cast<std::ptrdiff_t>(max_count - 1);
+  std::ranges::nth_element(stages, last_kept, std::greater(), [](const StageAudience& stage) {
+    return std::pair(stage.stage != StageId::other, stage.counts.session_count);
+  });
+  *last_kept = {StageId::other, sum_stages({last_kept, stages.end()})};
+  stages.resize(max_count);
+}
+
 }  // namespace ridgecast::audience

@@ -45,5 +45,7 @@ BOOST_DESCRIBE_STRUCT(StageAudience, (), (stage, counts))
 AudienceCounts sum_stages(const std::vector<StageAudience>& stages);
 /// Merges the stage with the fewest sessions into StageId::other. Returns false if there is none.
 bool merge_smallest_stage(std::vector<StageAudience>& stages);
+/// Merges the smallest stages in linear time, until `max_count` remain. `max_count` is at least 1.
+void limit_stage_count(std::vector<StageAudience>& stages, std::size_t max_count);
 
 }  // namespace ridgecast::audience

@@ -69,6 +69,7 @@ std::vector<StageAudience> AudienceLedger::count_sessions() {
   std::vector<StageAudience> stages;
   for (const auto& [stage, counts] : totals)
     if (counts != AudienceCounts()) stages.push_back({stage, counts});
+  limit_stage_count(stages, kMaxStageCount);
   return stages;
 }
 

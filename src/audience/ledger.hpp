@@ -11,6 +11,8 @@ namespace ridgecast::audience {
 
 /// How long an ended session stays in the counts.
 inline constexpr Duration kAudienceWindow = 5min;
+/// More than one telemetry report can hold. Phones can report any number of invented stages.
+inline constexpr std::size_t kMaxStageCount = 128;
 
 /// What a pole knows of one session.
 struct SessionSample {
@@ -59,6 +61,7 @@ class AudienceLedger {
   /// Drops `sample` if the phone with `client_key` reports ended sessions too often.
   void add_ended_session(std::uint64_t client_key, const SessionSample& sample);
   /// Counts one running session for each phone, and those that have ended within kAudienceWindow.
+  /// Beyond kMaxStageCount, the stages with the fewest sessions count as StageId::other.
   std::vector<StageAudience> count_sessions();
 
  private:

@@ -58,6 +58,20 @@ TEST_F(AudienceLedgerTest, AnEndedSessionExpires) {
   EXPECT_TRUE(ledger.count_sessions().empty());
 }
 
+TEST_F(AudienceLedgerTest, InventedStagesAreMergedAndDisplaceNoLargerStage) {
+  constexpr StageId kRealStage{1'000'000};
+  for (std::uint32_t key = 0; key < 500; ++key)
+    ledger.add_ended_session(key, {.stage = StageId{2 + key}, .outcome = kGoodOutcome});
+  for (const std::uint64_t key : {500, 501})
+    ledger.add_ended_session(key, {.stage = kRealStage, .outcome = kGoodOutcome});
+  const std::vector<StageAudience> stages = ledger.count_sessions();
+  EXPECT_LE(stages.size(), kMaxStageCount);
+  EXPECT_EQ(sum_stages(stages).session_count, 502);
+  const auto real_stage = std::ranges::find(stages, kRealStage, &StageAudience::stage);
+  ASSERT_NE(real_stage, stages.end());
+  EXPECT_EQ(real_stage->counts.session_count, 2);
+}
+
 TEST_F(AudienceLedgerTest, OnlyThePhonesNewestOpenConnectionCounts) {
   const FakeMember old_connection(ledger, 1, 100);
   const FakeMember new_connection(ledger, 1, 200);
