@@ -44,4 +44,14 @@ The whole settled-crowd has 0.974 good sessions and an admitted ratio of 0.999 o
 **Cost and limits.** An overfull pole plays 3 to 4% less video in all. Two poles with 700 viewers who walk at 0.8 m/s reach an admitted ratio of only 0.95 to 0.98 (0.63 to 0.95 before; eight seeds).
 The settled stage's good sessions stay at 0.9, because the reserve refuses viewers and adds no capacity. Nodes are admitted as before.
 
+**Idle pages, found later and not fixed.** The potential load counts every open page, also one that waits for nothing. On the poles of overfull-poles, 600 walking phones played a clip of 4 s and left their pages open,
+and then walking viewers tapped the feed over 55 s. All moved at 0.8 m/s. Good sessions of those viewers, on seeds 21 and 22:
+
+| viewers | without the reserve | with it |
+| --- | --- | --- |
+| 760 | 0.996, 0.999; none refused | 0.950, 0.976; 35 and 18 refused |
+| 860 | 0.924, 0.864 | 0.848, 0.820 |
+
+A pole cannot tell a page that is about to tap from one that never will. The reserve could lapse while nobody has tapped for some time, but that was not tried.
+
 **Test.** `BrowserAdmissionTest.AdmittedViewersKeepPlayingAsTheyWalkBetweenFullPoles`.
