@@ -111,6 +111,24 @@ The targets, 0.99 of the admitted and a recovery within 8 s, are missed. open-fe
 The rule about probes first applied to every site, and `AdmissionAndDampingPreventLayerHerding`, on four poles, then had two herd swings against its limit of one. Retries of so few senders cannot fill a channel,
 so all the changes are now confined to radios with over 24 possible contenders.
 
+## Wrong refusals, found in review
+
+**After a jam.** 10 by 10 poles, four feeds and five clips; 15% of the poles are jammed at 0.6 from 40 to 60 s, and 300 viewers tap from 62 to 74 s. The lasting busy ratio, the neighbours' reports and the
+spacing of branches all outlast the jam.
+
+| seeds 31 and 32 | good sessions of those viewers | `recovery_s` |
+| --- | --- | --- |
+| before this entry's changes | 1.00, 1.00 | 1.5, 1.5 |
+| with them | 0.84, 0.87 | 12.6, 13.0 |
+| no spacing while pauses take under 20% of the time | 0.88, 0.93 | 11.3, 8.2 |
+| and no refusal while the pole's recent busy ratio is under 0.5 | 1.00, 0.997 | 2.6, 2.4 |
+
+With the last row, overloaded-backbone had 0.61 and 0.58 good sessions on those seeds, against 0.57 and 0.60. It is not yet applied.
+
+**After a camera's restart.** `admitted_until` belongs to one version, so the next version's query for the live edge is refused. On overloaded-backbone (85 s, taps from 25 to 45 s, seed 31), a camera lost power
+for 1 s at 52 s. Of its 60 earlier viewers, 32 froze for 8 to 11 s, and 24 for 22 to 27 s. Admitting any version of a feed that was admitted within 10 s left 2 above 21 s, but raised the median from 10 to 14 s,
+and the site's good sessions fell from 0.47 to 0.40. One run cannot decide that, so it was not kept.
+
 ## What stands in the way
 
 - **The first two seconds.** 200 viewers of 24 feeds fill the backbone before any pause has lasted, with the longest branches of all. Nothing ends an admitted flow; the newest and least shared should go.
