@@ -78,6 +78,8 @@ The earlier code shifted no track in any of them.
 
 Accepting the smaller skew while a correction is in force was wrong: it kept audio that is always 8 s late from returning to its timestamps after the first padding.
 
+One decoder thread was also too few for HEVC: 2 s of 1080p60 with 10 bits at 12 Mbit/s took 1.6 and 1.8 CPU-seconds. HEVC, and a source whose size the probe has not learned, get two again.
+
 One difference remains. Pictures that ffmpeg's multiplexer delivered up to 2.4 s late, as their rate fell from 30 to 3 a second, were up to 1 s behind the sound for some seconds, and 1 s was inserted.
 That is the price of the short timeout, which keeps a still screen from stalling its viewers.
 

@@ -13,19 +13,26 @@ constexpr unsigned kMaxUndecodedPacketCount = 300;
 constexpr Duration kMaxPrimingDuration = 200ms;
 constexpr unsigned kMaxPrimingPacketCount = 4;
 
-/// Each further thread holds one picture, which delays a still screen until its next change.
+/// Returns true if one thread is sure to keep up. The size is 0 if the probe met no key frame.
+bool is_cheap_to_decode(const AVCodecParameters& codec) {
+  constexpr std::int64_t kMaxSingleThreadPixelCount = std::int64_t{1920} * 1200;
+  const std::int64_t pixel_count = std::int64_t{codec.width} * codec.height;
+  return codec.codec_id != AV_CODEC_ID_HEVC && pixel_count > 0 &&
+         pixel_count <= kMaxSingleThreadPixelCount;
+}
+
+}  // namespace
+
 unsigned get_decoder_thread_count(const AVCodecParameters& codec, bool is_live) {
   constexpr unsigned kAutomaticThreadCount = 0;
   if (codec.codec_type == AVMEDIA_TYPE_AUDIO) return 1;
-  constexpr std::int64_t kMaxSingleThreadPixelCount = 1920 * 1200;
-  if (is_live) return std::int64_t{codec.width} * codec.height > kMaxSingleThreadPixelCount ? 2 : 1;
+  // Each further thread holds one picture, which delays a still screen until its next change.
+  if (is_live) return is_cheap_to_decode(codec) ? 1 : 2;
   // With frame threads, the concealment of damage and its flag on the frame vary between runs.
   const bool has_concealment =
       codec.codec_id == AV_CODEC_ID_H264 || codec.codec_id == AV_CODEC_ID_MPEG4;
   return has_concealment ? 1 : kAutomaticThreadCount;
 }
-
-}  // namespace
 
 void RunDecoder::decode_packet(const AVStream& stream, const AVPacket& packet) {
   const AVMediaType type = stream.codecpar->codec_type;

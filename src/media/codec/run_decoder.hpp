@@ -7,6 +7,9 @@
 
 namespace ridgecast::media {
 
+/// Returns 0 if libavcodec may choose.
+unsigned get_decoder_thread_count(const AVCodecParameters& codec, bool is_live);
+
 /// Decodes both tracks of one connection or one pass over a file, and reports what it cannot
 /// decode. For a clip, it throws Failure (invalid_input) if a decoder rejects a packet.
 class RunDecoder {

@@ -3,6 +3,7 @@
 #include <future>
 
 #include "media/codec/packet_buffer.hpp"
+#include "media/codec/run_decoder.hpp"
 #include "media/codec/segment_encoder.hpp"
 
 namespace ridgecast::media {
@@ -31,6 +32,18 @@ std::vector<Bytes> encode_queued_segment(const LayerSpeeds& live_speeds) {
 TEST(SlowEncoder, UsesItsFastestSpeedsWhileItIsBehind) {
   EXPECT_TRUE(encode_queued_segment(kStandardPreset.live_speeds) ==
               encode_queued_segment(kFastestSpeeds));
+}
+
+TEST(SlowDecoder, GetsASecondThreadUnlessOneIsSureToKeepUp) {
+  const auto get_thread_count = [](AVCodecID codec_id, int width, int height) {
+    return get_decoder_thread_count(
+        {.codec_type = AVMEDIA_TYPE_VIDEO, .codec_id = codec_id, .width = width, .height = height},
+        /*is_live=*/true);
+  };
+  EXPECT_EQ(get_thread_count(AV_CODEC_ID_H264, 1920, 1080), 1);
+  EXPECT_EQ(get_thread_count(AV_CODEC_ID_H264, 3840, 2160), 2);
+  EXPECT_EQ(get_thread_count(AV_CODEC_ID_H264, 0, 0), 2);
+  EXPECT_EQ(get_thread_count(AV_CODEC_ID_HEVC, 1920, 1080), 2);
 }
 
 TEST(SlowEncoder, DoesNotHoldUpTheReadingOfItsSource) {
