@@ -100,8 +100,9 @@ Other work kept the machine at a load of 65 to 95 during all of these.
 | the 72 modules with no guest, two to a core (`RIDGECAST_JOBS=16` on 8 cores), at a later commit | passed in 737 s |
 | crowd, player roaming, page traffic, promises and both demo modules, each on 2 cores | 29 tests passed and 1 failed, for a real fault: the gateway had begun to compress playlists, which the crowd's HLS client accepted but did not decode |
 
-The prediction for 32 cores is 140 s for a cold build, 385 s for e2e and 320 s for the cases: about 14 minutes, and 17 on 26 cores.
-With an empty compiler cache, the sanitizers may end last, after about 17 minutes.
+The prediction for 32 cores was 140 s for a cold build, 385 s for e2e and 320 s for the cases: about 14 minutes, and 17 on 26 cores.
+The first whole run, in a fresh clone on 26 cores with a mostly warm compiler cache, passed in 941 s: 62 s for the build, 474 s for e2e (462 predicted) and 393 s for the cases (393 predicted).
+The sanitizers ended after 770 s, so with an empty cache they may end last.
 
 ## What stands in the way
 
