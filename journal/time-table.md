@@ -101,3 +101,30 @@ Of the 38 sessions that were not good on seed 6001, 31 were the main stage's, an
    Collisions are 3% of its airtime, so better coordination gains little. Each pole gets its own copy of what its neighbours already heard, which overhearing removes.
 3. **About 40 access radios are over half busy, and the rest are nearly idle.** Viewers are limited by how the crowd is spread, not by the sum of the radios.
 4. **CPU is the next limit, and no controller sees it.** Over half of it is in the kernel. Capture will add up to 6,000 frames a second.
+
+## After the first controls of overload
+
+Backbone admission, slower repetitions and the reserve for roaming viewers act only on full channels, so the tables above still hold for festival-full.
+17f5ef79 and 4b27d3a9 ran alternately on one idle host, on the new seeds 7001, 7002 and 7003.
+
+| scenario | good sessions before | after | kbps before | after |
+| --- | --- | --- | --- | --- |
+| festival-full | 0.9987, 0.9991, 0.9995 | 0.9988, 0.9990, 0.9994 | 578, 601, 567 | 574, 597, 580 |
+| festival-1000 | 0.999, 1, 1 | the same | 1,820, 1,761, 1,744 | 1,900, 1,865, 1,772 |
+| main-stage | 0.991, 1.000, 0.999 | 0.993, 0.999, 0.999 | 444, 453, 458 | 450, 446, 471 |
+| open-field | 1, 0.999, 1 | 0.998, 1, 0.999 | 762, 734, 750 | 761, 779, 756 |
+| jammed-bridge | 1, 1, 0.997 | the same | 619, 604, 688 | the same |
+| open-festival | 0.33, 0.40, 0.40 | 0.88, 0.84, 0.86 | 216, 237, 234 | 289, 287, 288 |
+| many-cameras | 0.56, 0.61, 0.54 | 0.95, 0.95, 0.96 | 254, 264, 258 | 293, 294, 295 |
+| festival-long-tail | 0.71, 0.70, 0.81 | 0.92, 0.92, 0.93 | 318, 315, 328 | 322, 330, 316 |
+| arrival-burst | 0.39, 0.37, 0.38 | 0.52, 0.51, 0.54 | 273, 263, 261 | 286, 289, 285 |
+| overloaded-backbone | 0.31, 0.32, 0.28 | 0.64, 0.63, 0.60 | 161, 176, 147 | 236, 236, 238 |
+| settled-crowd | 0.931, 0.931, 0.953 | 0.964, 0.968, 0.979 | 538, 560, 556 | 561, 577, 550 |
+| overfull-poles | 0.25, 0.24, 0.28 | 0.47, 0.47, 0.46 | 154, 155, 156 | 154, 154, 150 |
+| **replay-storm** | 1.000, 0.999, 0.997 | 0.999, 0.999, 0.997 | 934, 944, 937 | **834, 877, 933** |
+| **peak-faults** | 0.998, 0.997, 0.998 | **0.995, 0.994,** 0.998 | 1,958, 1,965, 1,854 | 1,928, 1,902, 1,928 |
+| **long-range** | 0.999, 1, 0.995 | 0.999, **0.991,** 0.999 | 322, 327, 315 | 319, 315, 317 |
+| **jam-detour** | 1, 0.963, 0.999 | **0.963, 0.930,** 0.999 | 1,493, 1,699, 1,773 | 1,572, 1,697, 1,655 |
+
+The four bold rows are worse on some seeds, and their causes are not traced. Three seeds cannot separate them from noise, least of all on jam-detour, where one run in three fails either way.
+A cache of 128 MiB in place of 256 changed no figure of festival-full, but its 120 s hardly fill either, so that says nothing about hours of replays.
