@@ -123,7 +123,7 @@ spacing of branches all outlast the jam.
 | no spacing while pauses take under 20% of the time | 0.88, 0.93 | 11.3, 8.2 |
 | and no refusal while the pole's recent busy ratio is under 0.5 | 1.00, 0.997 | 2.6, 2.4 |
 
-With the last row, overloaded-backbone had 0.61 and 0.58 good sessions on those seeds, against 0.57 and 0.60. It is not yet applied.
+With the last row, overloaded-backbone had 0.61 and 0.58 good sessions on those seeds, against 0.57 and 0.60. It is kept.
 
 **After a camera's restart.** `admitted_until` belongs to one version, so the next version's query for the live edge is refused. On overloaded-backbone (85 s, taps from 25 to 45 s, seed 31), a camera lost power
 for 1 s at 52 s. Of its 60 earlier viewers, 32 froze for 8 to 11 s, and 24 for 22 to 27 s. Admitting any version of a feed that was admitted within 10 s left 2 above 21 s, but raised the median from 10 to 14 s,

@@ -34,7 +34,9 @@ bool BranchAdmission::is_established(const PendingEntry& entry, const RequestTer
 bool BranchAdmission::try_admit_branch(const Stream& stream, bool is_playback) {
   const TimePoint now = scheduler_.now();
   if (overloaded_at_ < now - kTransportTuning.overload_memory) return true;
-  const double spare_ratio = kTransportTuning.max_base_busy_ratio - measure_base_load();
+  const double load = measure_base_load();
+  if (load == 0) return true;
+  const double spare_ratio = kTransportTuning.max_base_busy_ratio - load;
   if (spare_ratio < 0) {
     full_at_ = now;
     if (now >= next_branch_at_) delay_next_branch();
@@ -67,6 +69,8 @@ double BranchAdmission::measure_base_load() const {
     const ChannelState& channel = face->get_channel();
     // With few pauses, it is enhancement layers that fill the channel.
     if (channel.pause_ratio < kTransportTuning.min_pause_ratio) return 0;
+    // The other figures stay high for seconds after a jam has ended.
+    if (channel.recent_busy_ratio < kTransportTuning.min_loaded_busy_ratio) return 0;
     load = std::min(load, std::max({channel.busy_ratio, channel.recent_busy_ratio,
                                     channel.neighbor_total.busy_ratio}));
   }

@@ -93,6 +93,8 @@ struct TransportTuning {
   double branch_busy_margin = 0.05;
   /// Busy time counts as base layers' while pauses take at least this share of the time.
   double min_pause_ratio = 0.2;
+  /// A channel whose recent busy ratio is lower refuses no branch, and spaces none.
+  double min_loaded_busy_ratio = 0.5;
   /// After a backbone has been full, a pole waits up to this long between two branches.
   Duration max_branch_delay = 4s;
 

@@ -109,12 +109,19 @@ TEST_F(BranchAdmissionTest, ChannelWithFewContendersRefusesNobody) {
 TEST_F(BranchAdmissionTest, BranchesAreSpacedOutAfterAnOverloadAndFreeLater) {
   run_busy_for(3s, 0.92);
   EXPECT_FALSE(try_admit(0));
-  run_busy_for(5s, 0.4);
+  run_busy_for(5s, 0.6);
   EXPECT_TRUE(try_admit(3));
   EXPECT_FALSE(try_admit(6));
-  run_busy_for(20s, 0.4);
+  run_busy_for(20s, 0.6);
   EXPECT_TRUE(try_admit(9));
   EXPECT_TRUE(try_admit(12));
+}
+
+TEST_F(BranchAdmissionTest, ChannelThatIsIdleAfterAJamRefusesNobody) {
+  run_busy_for(5s, 0.98);
+  ASSERT_FALSE(try_admit(0));
+  run_busy_for(1s, 0.2);
+  for (SegmentNumber number = 3; number < 15; number += 3) EXPECT_TRUE(try_admit(number));
 }
 
 }  // namespace
