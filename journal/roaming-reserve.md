@@ -44,14 +44,15 @@ The whole settled-crowd has 0.974 good sessions and an admitted ratio of 0.999 o
 **Cost and limits.** An overfull pole plays 3 to 4% less video in all. Two poles with 700 viewers who walk at 0.8 m/s reach an admitted ratio of only 0.95 to 0.98 (0.63 to 0.95 before; eight seeds).
 The settled stage's good sessions stay at 0.9, because the reserve refuses viewers and adds no capacity. Nodes are admitted as before.
 
-**Idle pages, found later and not fixed.** The potential load counts every open page, also one that waits for nothing. On the poles of overfull-poles, 600 walking phones played a clip of 4 s and left their pages open,
-and then walking viewers tapped the feed over 55 s. All moved at 0.8 m/s. Good sessions of those viewers, on seeds 21 and 22:
+**Idle pages, found in review.** The potential load counts every open page, also one that waits for nothing. On the poles of overfull-poles, 600 walking phones played a clip of 4 s and left their pages open,
+and then walking viewers tapped the feed over 55 s. All moved at 0.8 m/s. A pole cannot tell a page that is about to tap from one that never will, but it can see the rate of taps. The reserve now also needs
+a forecast above 1: the admitted viewers, the refused ones, and as many again as have started in about 4.5 s. Good sessions of those viewers, on seeds 21 and 22:
 
-| viewers | without the reserve | with it |
-| --- | --- | --- |
-| 760 | 0.996, 0.999; none refused | 0.950, 0.976; 35 and 18 refused |
-| 860 | 0.924, 0.864 | 0.848, 0.820 |
+| viewers | no reserve | by the potential load | and the forecast (kept) | with twice the recent starts |
+| --- | --- | --- | --- | --- |
+| 760 | 0.996, 0.999 | 0.950, 0.976 | 0.996, 0.999 | 0.992, 0.992 |
+| 860 | 0.924, 0.864 | 0.848, 0.820 | 0.913, 0.886 | |
 
-A pole cannot tell a page that is about to tap from one that never will. The reserve could lapse while nobody has tapped for some time, but that was not tried.
+With 740 viewers on seeds 1 to 4, the refusals fell from 26, 39, 8 and 29 to none. On seeds 21 and 22 the forecast changes neither ratio of overfull-poles (admitted good 0.999, 0.993) or of the settled crowd (0.945, 0.996).
 
-**Test.** `BrowserAdmissionTest.AdmittedViewersKeepPlayingAsTheyWalkBetweenFullPoles`.
+**Tests.** `BrowserAdmissionTest.AdmittedViewersKeepPlayingAsTheyWalkBetweenFullPoles` and `IdlePagesDisplaceNoViewerWhoFits`.

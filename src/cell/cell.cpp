@@ -48,7 +48,10 @@ Admission Cell::admit_browser(const Client& client, double byte_rate, bool is_pl
       total_rate += file_byte_rate_ + roaming_count * kTuning.expected_byte_rate;
     }
     // The requests of a wave of arrivals take airtime that the load leaves out.
-    if (standing == Standing::starting) arrivals_until_ = now + kTuning.arrival_gap;
+    if (standing == Standing::starting) {
+      arrivals_until_ = now + kTuning.arrival_gap;
+      starts_.record_event(now);
+    }
     // After an outage, no pole may remember that a stalled viewer had been admitted.
     const bool is_newcomer = is_new && (!is_playing || is_upgrade);
     double reserve = compute_reserve(standing);
@@ -120,14 +123,22 @@ double Cell::compute_refill_reserve(Standing standing) {
 double Cell::compute_roaming_reserve() {
   const double roam_count = stations_.count_recent_roams(environment_.now());
   if (roam_count == 0) return 0;
-  // Only where pages wait does a new viewer take the airtime of each one that leaves.
+  // Only where pages wait does a new viewer take the airtime of each one that leaves. The potential
+  // load also counts idle pages, which may never play.
   const double potential_load = get_load().potential;
-  if (potential_load <= kTuning.start_load) return 0;
+  if (std::min(potential_load, forecast_demand()) <= kTuning.start_load) return 0;
   // All phones count, so that the rate is known before the first ones play.
   const double playing_count = roam_count / potential_load;
   const double viewer_load = compute_load(kTuning.expected_byte_rate) - compute_load(0);
   return std::min(kTuning.roaming_reserve_factor * std::sqrt(playing_count) * viewer_load,
                   kTuning.roaming_load - kTuning.start_load);
+}
+
+double Cell::forecast_demand() {
+  const TimePoint now = environment_.now();
+  const ViewerTotals totals = viewers_.sum_viewers(now);
+  const double count = static_cast<double>(totals.refused_count) + starts_.get_count(now);
+  return compute_load(totals.byte_rate + count * kTuning.expected_byte_rate);
 }
 
 bool Cell::admit_node(double airtime) {

@@ -92,6 +92,9 @@ class Cell {
   double compute_refill_reserve(Standing standing);
   /// Returns the load that a new viewer must leave spare for playing viewers who will roam in.
   double compute_roaming_reserve();
+  /// Returns the load of the admitted and the refused viewers, and of those who are about to start
+  /// if starts continue at their recent rate.
+  double forecast_demand();
   Move choose_move(const Viewer& viewer, LinkAddress station);
   double compute_load(double browser_byte_rate);
   /// Returns how much higher that load is at TCP's usual goodput, or 0 if it is lower.
@@ -136,6 +139,7 @@ class Cell {
   TimePoint last_stalled_page_at_ = TimePoint::min();
   double mean_transfer_seconds_ = 0;
   TimePoint arrivals_until_ = TimePoint::min();
+  DecayingCount starts_{kTuning.viewer_timeout};
   TimePoint starved_until_ = TimePoint::min();
   Duration slack_ = Duration::max();
   /// The least slack since take_lateness() was last called.

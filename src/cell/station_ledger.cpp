@@ -1,7 +1,5 @@
 #include "cell/station_ledger.hpp"
 
-#include <cmath>
-
 #include "cell/tuning.hpp"
 #include "link/site_limits.hpp"
 
@@ -32,10 +30,7 @@ void StationLedger::record_association(LinkAddress address, TimePoint now) {
   const StationTag tag = compute_station_tag(address);
   if (const auto remote = remote_stations_.find(tag); remote != remote_stations_.end())
     station->previous_pole = remote->second.pole;
-  if (station->previous_pole) {
-    roam_count_ = count_recent_roams(now) + 1;
-    roamed_at_ = now;
-  }
+  if (station->previous_pole) roams_.record_event(now);
   arrivals_[tag] = now;
   station->repeat_count = kReportRepeatCount;
 }
@@ -120,10 +115,6 @@ StationLedger::Arrivals StationLedger::count_arrivals(TimePoint now) {
   for (const auto& [tag, time] : arrivals_)
     arrivals.playing_count += was_admitted_nearby(tag, now) ? 1 : 0;
   return arrivals;
-}
-
-double StationLedger::count_recent_roams(TimePoint now) const {
-  return roam_count_ * std::exp(to_seconds(roamed_at_ - now) / to_seconds(kTuning.roaming_window));
 }
 
 bool StationLedger::has_associated_since(LinkAddress address, TimePoint time) const {

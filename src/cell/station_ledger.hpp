@@ -4,6 +4,8 @@
 #include <map>
 
 #include "cell/cell_report.hpp"
+#include "cell/decaying_count.hpp"
+#include "cell/tuning.hpp"
 
 namespace ridgecast::cell {
 
@@ -35,7 +37,7 @@ class StationLedger {
   /// Counts the phones that have just associated, and whose pages have yet to notice.
   Arrivals count_arrivals(TimePoint now);
   /// Returns how many phones have come from a neighbour, in about the last `roaming_window`.
-  double count_recent_roams(TimePoint now) const;
+  double count_recent_roams(TimePoint now) const { return roams_.get_count(now); }
   bool has_associated_since(LinkAddress station, TimePoint time) const;
   bool has_departed(LinkAddress station) const;
   bool was_admitted_nearby(LinkAddress station, TimePoint now) const {
@@ -71,9 +73,7 @@ class StationLedger {
   std::map<StationTag, Station> stations_;
   /// By station, when it associated.
   boost::unordered_flat_map<StationTag, TimePoint> arrivals_;
-  /// The value of count_recent_roams() at `roamed_at_`.
-  double roam_count_ = 0;
-  TimePoint roamed_at_;
+  DecayingCount roams_{kTuning.roaming_window};
   /// The last station that a report listed in its turn.
   StationTag cursor_{};
   boost::unordered_flat_map<StationTag, RemoteStation> remote_stations_;

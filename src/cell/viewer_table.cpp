@@ -35,6 +35,7 @@ ViewerTotals ViewerTable::sum_viewers(TimePoint now, TimePoint max_admitted_at) 
   for (const auto& [id, viewer] : viewers_) {
     if (!viewer.is_admitted(now)) {
       totals.waiting_count += now < viewer.heard_at + kTuning.viewer_timeout ? 1 : 0;
+      totals.refused_count += now < viewer.refused_at + kTuning.viewer_timeout ? 1 : 0;
     } else if (viewer.admitted_at <= max_admitted_at) {
       ++totals.admitted_count;
       totals.byte_rate += viewer.byte_rate;

@@ -34,6 +34,8 @@ struct ViewerTotals {
   double byte_rate = 0;
   /// The pages that are open but get nothing.
   std::size_t waiting_count = 0;
+  /// Those of `waiting_count` that have just been refused.
+  std::size_t refused_count = 0;
 };
 
 /// The gateway's clients, and what their base layers need.

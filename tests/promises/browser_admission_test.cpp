@@ -73,6 +73,30 @@ TEST(BrowserAdmissionTest, AdmittedViewersKeepPlayingAsTheyWalkBetweenFullPoles)
   EXPECT_GE(count_good_sessions(result), 0.9 * static_cast<double>(admitted_count));
 }
 
+TEST(BrowserAdmissionTest, IdlePagesDisplaceNoViewerWhoFits) {
+  const CheckResult result = simulate_and_check(build_test_plan(parse_scenario(R"(
+    duration_s = 150
+    relays.grid = { columns = 2, rows = 2, spacing_m = 50, jitter_m = 5 }
+    cameras = [{ name = "/site/live", pole = "pole-0" }]
+    clips = [{ name = "/site/clip", position = [20, 20], publish_at_s = 5, length_s = 4 }]
+    [[audience]]
+    count = 600
+    client = "browser"
+    area = { center = [25, 25], radius_m = 50 }
+    speed_mps = 0.8
+    watch = ["/site/clip"]
+    start_s = [12, 60]
+    [[audience]]
+    count = 740
+    client = "browser"
+    area = { center = [25, 25], radius_m = 50 }
+    speed_mps = 0.8
+    watch = ["/site/live"]
+    start_s = [75, 130]
+  )")));
+  EXPECT_LE(std::ranges::count_if(result.sessions, &Session::was_refused), 7);
+}
+
 TEST(BrowserAdmissionTest, TheExcessMovesToNeighboringPoles) {
   EXPECT_GE(count_good_sessions(simulate_browser_crowd(350, "[0, 0], [35, 0], [-35, 0]")), 346);
 }
