@@ -12,3 +12,7 @@ Ages are lower bounds from monotonic clocks, so a later publication is never rep
 **Cost.** Two more control requests for each clip. A repeat also takes an inventory of the poles' records, which lasts 3 s if one that has a route does not answer. None was measured.
 
 **Test.** `tests/cases/history/offline_repeat_loses_to_earlier_clip.py`.
+
+**A race in that check.** The test failed in one of five full runs: `publish` exited with 1 and `not_ready`, 0.2 s after the partition healed. A node that was out of range counts as ready until it meets a pole,
+and then catches up. That can happen between the command's wait for readiness and its queries of the directory. `not_ready` from those queries now means another poll, within `--timeout`.
+The cause is from the log and the source; no test forces that order.
