@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 
+#include "base/cpu_limits.hpp"
 #include "base/identifiers.hpp"
 #include "base/random.hpp"
 #include "base/scheduler.hpp"
@@ -63,6 +64,10 @@ struct Environment {
   std::function<std::chrono::seconds()> read_wall_clock = [] { return 0s; };
   BufferInterner* interner = nullptr;
   Counters counters;
+  /// Returns for how long in all the driver's loop has been behind; see BacklogMeter. It is empty
+  /// if the CPU is unlimited.
+  std::function<Duration()> read_overload_time;
+  CpuLimits cpu_limits;
 
   TimePoint now() const { return scheduler.now(); }
 };

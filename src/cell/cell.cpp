@@ -329,8 +329,10 @@ bool Cell::is_resuming() const {
 }
 
 double Cell::compute_load(double browser_byte_rate) {
-  return browser_byte_rate / kVideoBytesPerFrame * face_.get_channel().tcp_frame_seconds +
-         kTuning.node_airtime_factor * node_airtime_ + shared_load_;
+  const double airtime =
+      browser_byte_rate / kVideoBytesPerFrame * face_.get_channel().tcp_frame_seconds +
+      kTuning.node_airtime_factor * node_airtime_ + shared_load_;
+  return std::max(airtime, browser_byte_rate / environment_.cpu_limits.browser_byte_rate);
 }
 
 double Cell::compute_goodput_error(double browser_byte_rate) {

@@ -81,6 +81,10 @@ class Cell {
   Face& get_face() { return face_; }
   CellLoad get_load();
   std::size_t count_browsers() const;
+  /// Returns the bytes a second of the admitted browsers' base layers.
+  double sum_browser_byte_rates() const {
+    return viewers_.sum_viewers(environment_.now()).byte_rate;
+  }
 
  private:
   Viewer* acquire_viewer(const Client& client);
@@ -96,6 +100,7 @@ class Cell {
   /// if starts continue at their recent rate.
   double forecast_demand();
   Move choose_move(const Viewer& viewer, LinkAddress station);
+  /// Returns the load of the radio or of the CPU, whichever is higher.
   double compute_load(double browser_byte_rate);
   /// Returns how much higher that load is at TCP's usual goodput, or 0 if it is lower.
   double compute_goodput_error(double browser_byte_rate);
@@ -103,7 +108,9 @@ class Cell {
   /// neighbours add more than `steering_load`. All these poles must then pause enhancement layers.
   bool needs_channel_pause() const;
   bool has_low_slack() const { return environment_.now() < low_slack_until_; }
-  bool is_late() const { return environment_.now() < late_until_; }
+  bool is_late() const {
+    return environment_.now() < late_until_ || environment_.cpu_limits.is_late;
+  }
   /// Returns true once all transfers have stopped, and during the burst of arrivals that follows.
   /// In a lasting overload, further moves would only spread it (journal/control-budget.md).
   bool is_resuming() const;

@@ -8,6 +8,14 @@ namespace {
 /// A flow with no request for this long has ended.
 constexpr Duration kFlowLifetime = 2 * kSegmentDuration;
 
+/// Rounds the layer limit up for a fixed subset of the flows, whose size is its fractional part.
+unsigned compute_cpu_ceiling(const CpuLimits& limits, FlowKey key) {
+  const std::uint64_t hash =
+      (static_cast<std::uint64_t>(key.stream) ^ key.receiver) * 0x9e3779b97f4a7c15ULL;
+  const double offset = std::ldexp(static_cast<double>(hash >> 32), -32);
+  return static_cast<unsigned>(std::min<double>(limits.layer_limit + offset, kMaxLayerCount));
+}
+
 }  // namespace
 
 Grant FlowTable::admit_request(FlowKey key, const StreamPtr& stream, const FlowRequest& request) {
@@ -123,7 +131,8 @@ void FlowTable::update_allocation() {
         state != nullptr
             ? flow.compute_demand(state->get_ceiling(now), state->get_redundancy(), now)
             : flow.compute_demand(kMaxLayerCount, StreamState::kInitialRedundancy, now));
-    demand.max_ceiling = std::min(demand.max_ceiling, max_layer_count_);
+    demand.max_ceiling = std::min(
+        {demand.max_ceiling, max_layer_count_, compute_cpu_ceiling(environment_.cpu_limits, key)});
     if (!options_.use_broadcast) demand.broadcast_copy_count.reset();
   }
   allocation_ = AirtimeController::compute_allocation(get_channel_(), demands, options_.tuning);
