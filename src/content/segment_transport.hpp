@@ -36,6 +36,9 @@ struct FetchRequest {
   /// A pole restores a copy from `holder`, another pole. Only such a transfer gets video that is in
   /// custody but is not served.
   bool is_repair = false;
+  /// The transfer makes one of the first copies of new video, so its enhancement layers go before
+  /// those of other transfers and of viewers.
+  bool is_handover = false;
 };
 
 struct TransportUsage {

@@ -60,6 +60,9 @@ Allocation AirtimeController::allocate_airtime() {
   allocation.report.transfer_sender_count =
       transfer_airtime_ > tuning_.min_transfer_share / 10 ? 1 : 0;
   allocation.transfer_share = compute_transfer_share(allocation.report);
+  allocation.handover_share =
+      std::max(allocation.transfer_share,
+               tuning_.max_handover_share * compute_slack_factor(allocation.report));
   allocation.has_idle_airtime =
       std::max(channel_.busy_ratio, channel_.neighbor_total.busy_ratio) < tuning_.target_load;
   allocation.spare_frame_rate =
@@ -215,6 +218,14 @@ AirtimeController::Plan AirtimeController::plan_layers(
   return plan;
 }
 
+double AirtimeController::compute_slack_factor(const AirtimeReport& report) const {
+  const double base_airtime =
+      channel_.neighbor_count > 0 ? report.base_airtime + channel_.neighbor_total.base_airtime : 0;
+  return std::clamp(
+      std::min(2 - base_airtime / tuning_.heavy_base_airtime, 1 - 2 * channel_.pause_ratio), 0.01,
+      1.0);
+}
+
 double AirtimeController::compute_transfer_share(const AirtimeReport& report) const {
   const AirtimeReport& neighbors = channel_.neighbor_total;
   // Busy time that no nearby transfer explains may come from viewers whose reports cannot get out.
@@ -226,14 +237,9 @@ double AirtimeController::compute_transfer_share(const AirtimeReport& report) co
                                                          : 1;
   const double free_airtime =
       max_load - std::max(channel_.busy_ratio, neighbors.busy_ratio) + transfer_airtime_;
-  const double base_airtime =
-      channel_.neighbor_count > 0 ? report.base_airtime + neighbors.base_airtime : 0;
-  const double slack_factor = std::clamp(
-      std::min(2 - base_airtime / tuning_.heavy_base_airtime, 1 - 2 * channel_.pause_ratio), 0.01,
-      1.0);
   // The senders beyond the neighbours take as much again, and their base layers are in no report.
   const double locality = channel_.compute_locality();
-  return slack_factor * locality *
+  return compute_slack_factor(report) * locality *
          (locality * tuning_.min_transfer_share + std::max(free_airtime, 0.0)) /
          (1 + neighbors.transfer_sender_count);
 }

@@ -46,6 +46,8 @@ struct Allocation {
   std::vector<Grant> grants;  ///< One for each demand.
   /// The share of the channel for the enhancement layers of custody and downloads.
   double transfer_share = 1;
+  /// The share for those that are marked as a hand-over.
+  double handover_share = 1;
   /// The channel is below its target load, so urgent transfers may exceed `transfer_share`.
   bool has_idle_airtime = false;
   /// The unicast frames a second that the base layers leave. New viewers are refused beyond it.
@@ -83,6 +85,8 @@ class AirtimeController {
   double estimate_peak_busy_ratio() const;
   Plan plan_layers(std::span<const std::size_t> broadcast_indices) const;
   double compute_transfer_share(const AirtimeReport& report) const;
+  /// Returns the factor, from 0.01 to 1, by which heavy base layers and pauses shrink both shares.
+  double compute_slack_factor(const AirtimeReport& report) const;
   double compute_pause_load() const;
   double compute_airtime(const FrameRates& rates) const;
   double compute_utilization(const FrameRates& rates, bool is_broadcast) const;

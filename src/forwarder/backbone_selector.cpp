@@ -75,6 +75,7 @@ class BackboneSelector final : public UpstreamSelector {
     // The node where a request entered the backbone searches, so that each hop after it routes
     // towards one target and no request can loop.
     if (is_target_given || selection.search.has_failed) return tl::unexpected(ErrorCode::no_route);
+    if (try_advertised_holder(entry)) return std::nullopt;
     if (!selection.search.operation || selection.target != selection.failed_target)
       start_holder_search(entry);
     return std::nullopt;
@@ -223,6 +224,32 @@ class BackboneSelector final : public UpstreamSelector {
     return had_route &&
            (entry.upstream.neighbor ||
             environment_.now() - entry.recovery.get_wait_start() < kTransportTuning.route_timeout);
+  }
+
+  /// Makes the nearest pole that advertises the segment the target of `entry`, in place of one that
+  /// has failed. Returns false if there is none, or if two have failed.
+  bool try_advertised_holder(PendingEntry& entry) {
+    constexpr unsigned kMaxAttemptCount = 2;
+    TargetSelection& selection = entry.selection;
+    if (selection.search.operation || selection.search.advertised_attempt_count == kMaxAttemptCount)
+      return false;
+    const Stream& stream = *entry.state.stream;
+    std::optional<std::pair<std::uint32_t, NodeId>> nearest;
+    for (const NodeId pole :
+         router_.list_advertised_holders({stream.origin, stream.version, entry.segment_number})) {
+      const auto route = router_.find_route(pole);
+      if (!route || pole == selection.target || router_.is_route_lossy(pole)) continue;
+      if (!nearest || route->cost < nearest->first) nearest = {route->cost, pole};
+    }
+    if (!nearest) return false;
+    environment_.counters.increment("forwarder.advertised_holders");
+    ++selection.search.advertised_attempt_count;
+    // The search that may follow gets as many refusals as it would have had.
+    entry.upstream.refusal_count = 0;
+    pin_target(entry, nearest->second);
+    entry.state.holder = nearest->second;
+    entry.state.holder_expiry = environment_.now() + kTransportTuning.holder_lifetime;
+    return true;
   }
 
   void start_holder_search(PendingEntry& entry) {

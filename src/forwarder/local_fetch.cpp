@@ -20,7 +20,8 @@ LocalFetch::LocalFetch(Environment& environment, PendingTable& table, FetchReque
            .target = request.holder.value_or(NodeId{}),
            .is_urgent = request.is_urgent,
            .is_local = true,
-           .is_repair = request.is_repair};
+           .is_repair = request.is_repair,
+           .is_handover = request.is_handover};
   const unsigned layer_count = std::min(request.layer_count, kMaxLayerCount);
   if (request.purpose == Purpose::playback) {
     terms.playback_layer_count = layer_count;

@@ -53,6 +53,7 @@ RequestTerms PendingEntry::merge_terms() const {
         std::max(merged.established_layer_count, terms.established_layer_count);
     merged.is_urgent |= terms.is_urgent;
     merged.is_repair |= terms.is_repair;
+    merged.is_handover |= terms.is_handover;
   }
   return merged;
 }

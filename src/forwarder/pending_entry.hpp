@@ -29,6 +29,7 @@ struct RequestTerms {
   bool is_local = false;
   /// See FetchRequest.
   bool is_repair = false;
+  bool is_handover = false;
 };
 
 /// A local client or a downstream neighbour that waits for a segment. Pipelines only change its

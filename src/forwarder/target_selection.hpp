@@ -15,6 +15,8 @@ struct HolderSearchState {
   NodeId stalled_target{};
   /// How many layers the target is known to hold; a transfer asks it for no more.
   std::uint8_t target_layer_count = kMaxLayerCount;
+  /// How many of the poles that advertise the segment have been tried in place of a search.
+  std::uint8_t advertised_attempt_count = 0;
   /// The target is the result of a search for this entry.
   bool has_found_target = false;
   bool has_failed = false;

@@ -51,8 +51,10 @@ struct Tuning {
   double typical_audience_share = 0.25;
   /// The most that one viewer of a clip bids, because later viewers find its segments in the cache.
   double max_clip_bid = 3;
-  /// The share of the channel that transfers get under any load, so that custody keeps up with a
-  /// camera.
+  /// The most that one sender takes for the hand-over of new video, under any load. Viewers'
+  /// enhancement layers give way to it.
+  double max_handover_share = 0.4;
+  /// The share of the channel that other transfers get under any load, so that repair proceeds.
   double min_transfer_share = 0.05;
   /// Transfers take more while the load is below this value, where they delay nothing.
   double transfer_load = 0.4;

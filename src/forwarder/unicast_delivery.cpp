@@ -44,7 +44,8 @@ void UnicastDelivery::apply_request(const BlockRequest& request, TimePoint now) 
       .transfer_layer_count = request.transfer_layer_count,
       .established_layer_count = std::min(request.established_layer_count, admitted_layer_count),
       .is_urgent = request.is_urgent,
-      .is_repair = request.is_repair};
+      .is_repair = request.is_repair,
+      .is_handover = request.is_handover && !is_for_phone};
   bid = is_for_phone ? 1 : request.bids[0];
   is_overdue_ = false;
   not_before = now;

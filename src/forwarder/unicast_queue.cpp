@@ -116,7 +116,8 @@ void UnicastQueue::send_status(UnicastDelivery& delivery) {
 }
 
 void UnicastQueue::apply_allocation(const FlowTable& flows) {
-  transfer_share_ = flows.get_allocation().transfer_share;
+  handover_pacer_.set_share(flows.get_allocation().handover_share);
+  transfer_pacer_.set_share(flows.get_allocation().transfer_share);
   has_idle_airtime_ = flows.get_allocation().has_idle_airtime;
   for (const auto& [receiver, deliveries] : deliveries_by_receiver_) {
     for (const auto& [key, delivery] : deliveries) {
@@ -239,7 +240,7 @@ std::optional<UnicastQueue::Batch> UnicastQueue::plan_batch(UnicastDelivery& del
     start = std::max(start, now + PauseController::kCheckInterval / 2);
   if (layer > 0 || !is_playback) start = std::max(start, face_.get_pause().get_end());
   if (layer > 0 && !is_playback && !(terms.is_urgent && has_idle_airtime_))
-    start = std::max(start, get_next_transfer_time());
+    start = std::max(start, get_pacer(terms).get_next_time());
   if (const PendingEntry& entry = delivery.get_entry();
       layer == 0 && is_burst_source(delivery) && entry.segment_number > entry.state.burst.segment)
     start = std::max(start, entry.state.burst.next_at);
@@ -254,7 +255,12 @@ std::optional<UnicastQueue::Batch> UnicastQueue::plan_batch(UnicastDelivery& del
       (!is_playback && face_.get_lossy_outbox().is_lossy(delivery.receiver))) {
     batch.priority = Priority::layer_3;
   } else if (!is_playback) {
-    batch.priority = layer == 0 ? Priority::base_transfer : Priority::paced_transfer;
+    batch.priority = layer == 0          ? Priority::base_transfer
+                     : terms.is_handover ? Priority::handover
+                                         : Priority::paced_transfer;
+    // A feed cannot be published again, as a clip can.
+    if (terms.is_handover && delivery.get_entry().state.stream->is_running_feed())
+      batch.rank.first = -1;
   } else if (layer == 0) {
     batch.rank.second = get_due_time(delivery);
     // Whatever is late then freezes the fewest viewers. Similar audiences keep the deadline order.
@@ -331,10 +337,9 @@ void UnicastQueue::send_batch(std::size_t max_frame_count) {
   } else if (delivery->is_allocated) {
     face_.get_estimator().record_use(TransmitMode::unicast, FrameUse::allocated, frame_count);
   }
-  if (priority == Priority::paced_transfer) {
-    last_transfer_at_ =
-        std::clamp(get_next_transfer_time(), now - kTransportTuning.transfer_burst, now);
-    last_transfer_seconds_ = frame_count * face_.get_channel().unicast.frame_seconds;
+  if (priority == Priority::handover || priority == Priority::paced_transfer) {
+    get_pacer(delivery->terms)
+        .record_batch(frame_count * face_.get_channel().unicast.frame_seconds, now);
   }
   table_.get_send_pacer().record_frames(frame_count, face_.get_properties().mtu, max_kbps_, now);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "forwarder/airtime_pacer.hpp"
 #include "forwarder/base_rate_monitor.hpp"
 #include "forwarder/unicast_delivery.hpp"
 
@@ -63,8 +64,8 @@ class UnicastQueue final : public TrafficSource {
   /// Leaves the next two hops the time to pass on the base layer that `entry` is sending.
   void delay_next_burst(const PendingEntry& entry);
   std::optional<Batch> plan_batch(UnicastDelivery& delivery, unsigned layer);
-  TimePoint get_next_transfer_time() const {
-    return last_transfer_at_ + from_seconds(last_transfer_seconds_ / transfer_share_);
+  AirtimePacer& get_pacer(const RequestTerms& terms) {
+    return terms.is_handover ? handover_pacer_ : transfer_pacer_;
   }
   TokenBucket& get_quota(LinkAddress phone) {
     return quotas_.get_bucket(static_cast<std::size_t>(phone));
@@ -84,11 +85,9 @@ class UnicastQueue final : public TrafficSource {
 
   /// A token stands for one segment.
   TokenBucketTable quotas_;
-  double transfer_share_ = 1;
+  AirtimePacer handover_pacer_;
+  AirtimePacer transfer_pacer_;
   bool has_idle_airtime_ = false;
-  /// The paced start and the airtime of the latest batch of a transfer.
-  TimePoint last_transfer_at_;
-  double last_transfer_seconds_ = 0;
   std::uint64_t requested_frame_count_ = 0;
   std::uint64_t hit_frame_count_ = 0;
   std::uint64_t phone_hit_frame_count_ = 0;

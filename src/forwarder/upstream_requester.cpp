@@ -95,7 +95,8 @@ void UpstreamRequester::send_request(PendingEntry& entry, const RequestTerms& te
       .lifetime = terms.expiry - scheduler_.now(),
       .viewer_count = terms.viewer_count,
       .bids = entry.state.bids,
-      .is_repair = terms.is_repair};
+      .is_repair = terms.is_repair,
+      .is_handover = terms.is_handover};
   std::uint8_t layer_count = std::max(request.playback_layer_count, request.transfer_layer_count);
   if (entry.selection.copy.is_in_use())
     layer_count = std::min(layer_count, entry.selection.copy.layer_count);

@@ -124,6 +124,8 @@ class LinkDevice {
   virtual void set_capture_filter(const std::optional<CaptureFilter>& /*filter*/) {}
   /// Replaces the handler, which the driver calls.
   virtual void set_capture_handler(CaptureHandler&& /*handler*/) {}
+  /// Returns the frames captured in each of the last few seconds. It is for display only.
+  virtual double get_capture_rate() const { return 0; }
 
   // hostapd's control interface. The defaults describe a device that is not an access point.
 

@@ -12,6 +12,8 @@ constexpr std::uint8_t kUnicastOnlyFlag = 2;
 constexpr std::uint8_t kHasManifestFlag = 4;
 constexpr std::uint8_t kAfterBroadcastFlag = 8;
 constexpr std::uint8_t kRepairFlag = 128;
+/// This one is in the byte of the layer counts.
+constexpr std::uint8_t kHandoverFlag = 8;
 constexpr Duration kUnknownAge = 65535ms;
 
 using HeaderBytes = boost::container::static_vector<std::uint8_t, kMaxHeaderSize>;
@@ -99,6 +101,7 @@ Bytes encode_block_request(const BlockRequest& request) {
   write_key(writer, request.key);
   writer.write_integer(request.sequence);
   writer.write_integer<std::uint8_t>(request.playback_layer_count << 4 |
+                                     (request.is_handover ? kHandoverFlag : 0) |
                                      request.transfer_layer_count);
   writer.write_integer<std::uint8_t>(
       request.established_layer_count << 4 | (request.is_urgent ? kUrgentFlag : 0) |
@@ -121,7 +124,8 @@ std::optional<BlockRequest> decode_block_request(ByteSpan body) {
   BlockRequest request{read_key(reader), reader.read_integer<std::uint8_t>()};
   const auto layer_counts = reader.read_integer<std::uint8_t>();
   request.playback_layer_count = layer_counts >> 4;
-  request.transfer_layer_count = layer_counts & 15;
+  request.transfer_layer_count = layer_counts & 7;
+  request.is_handover = (layer_counts & kHandoverFlag) != 0;
   const auto flags = reader.read_integer<std::uint8_t>();
   request.established_layer_count = (flags & ~kRepairFlag) >> 4;
   request.is_repair = (flags & kRepairFlag) != 0;

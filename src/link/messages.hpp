@@ -77,8 +77,9 @@ struct BlockRequest {
   /// The node to route towards. A phone leaves it zero, or names its peer with to_peer_target().
   NodeId target{};
   std::vector<MissingPackets> missing;
-  /// See FetchRequest. It counts only from a pole.
+  /// See FetchRequest. Both count only from a pole.
   bool is_repair = false;
+  bool is_handover = false;
 
   /// Returns false if the request only asks again for lost packets.
   bool is_initial() const { return !has_manifest || sequence == 1; }

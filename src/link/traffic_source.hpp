@@ -9,7 +9,9 @@ namespace ridgecast {
 enum class Priority : std::uint8_t {
   base_layer,
   base_transfer,
-  /// Enhancement layers for custody and downloads. Their sender limits them to a share of airtime.
+  /// Enhancement layers for the first copies of new video, and then for other custody and
+  /// downloads. Their sender limits each class to a share of airtime.
+  handover,
   paced_transfer,
   layer_1,
   layer_2,

@@ -70,6 +70,17 @@ class BackboneRouter final : public RouterBase {
   void set_holder_prefetcher(const HolderPrefetcher& prefetch) override {
     search_.set_prefetcher(prefetch);
   }
+  bool broadcast_advertisement(ByteSpan body) override {
+    return link_.broadcast_records(encode_record(RecordType::custody_advertisement, body),
+                                   ControlClass::discovery);
+  }
+  void set_advertisement_handler(const AdvertisementHandler& handler) override {
+    link_.set_handler(RecordType::custody_advertisement,
+                      [handler](const Adjacency& sender, ByteReader& value) {
+                        if (sender.is_pole())
+                          handler(sender.get_id(), value.read_bytes(value.get_remaining().size()));
+                      });
+  }
 
   void set_airtime_report(FaceId face, Bytes report, bool is_urgent) override {
     load_.set_report(face, std::move(report), is_urgent);
@@ -83,6 +94,7 @@ class BackboneRouter final : public RouterBase {
   void set_datagram_handler(DatagramPort port, DatagramService::Handler handler) override {
     datagrams_.set_handler(port, std::move(handler));
   }
+  unsigned get_datagram_hop_count() const override { return datagrams_.get_hop_count(); }
 
  private:
   void start_beacons(Environment& environment, MessageLink& link, const Identity& identity);

@@ -84,12 +84,14 @@ bool ControlBudget::has_room(FaceId face, ControlClass control_class) {
 bool ControlBudget::try_charge(Neighbor destination, std::size_t size, ControlClass control_class,
                                unsigned message_count) {
   const FaceId face = destination.face;
-  if (!has_room(face, control_class)) {
+  const TimePoint now = environment_.now();
+  Bucket& bucket = buckets_[face];
+  if (control_class == ControlClass::custody && bucket.custody_spent_until > now)
+    control_class = ControlClass::urgent;
+  if (control_class != ControlClass::custody && !has_room(face, control_class)) {
     environment_.counters.increment("drop.control_budget");
     return false;
   }
-  const TimePoint now = environment_.now();
-  Bucket& bucket = buckets_[face];
   const LinkProperties& link = link_.get_properties(face);
   const bool is_broadcast = destination.address == kBroadcastAddress;
   double seconds = to_seconds(compute_control_airtime(link, is_broadcast, size + kMessageOverhead));
@@ -98,6 +100,11 @@ bool ControlBudget::try_charge(Neighbor destination, std::size_t size, ControlCl
     if (std::exchange(bucket.last_unicast, unicast) == unicast)
       seconds = compute_unicast_seconds(link, size + kMessageOverhead);
     seconds *= kUnicastAttemptCount + kTuning.busy_attempt_count * get_busy_ratio(face);
+  }
+  if (control_class == ControlClass::custody) {
+    bucket.custody_spent_until = std::max(bucket.custody_spent_until, now - kTuning.control_burst) +
+                                 from_seconds(message_count * seconds / kTuning.custody_share);
+    return true;
   }
   seconds *= message_count * estimate_sender_count(face, control_class);
   if (control_class >= ControlClass::urgent && compute_deficit(bucket, control_class) > 0) {

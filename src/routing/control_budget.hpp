@@ -22,6 +22,9 @@ enum class ControlClass : std::uint8_t {
   pole_route,  ///< Seqno requests and urgent routes for poles, which are many.
   background,  ///< Further copies, and repairs.
   coverage,    ///< Datagrams of DatagramPort::coverage, which anyone can cause.
+  /// Offers and receipts. They grow with the video that they move, and not with the number of
+  /// nodes, so they have a share of their own. Beyond it they are `urgent`.
+  custody,
 };
 
 constexpr ControlClass classify_route(bool is_to_pole) {
@@ -68,6 +71,8 @@ class ControlBudget {
     TimePoint refilled_at;
     /// See is_paced().
     TimePoint paced_until;
+    /// The time until which the share of ControlClass::custody has been spent.
+    TimePoint custody_spent_until = TimePoint::min();
     /// By class, the time until which its quota has been spent.
     std::map<ControlClass, TimePoint> quota_spent_until{};
     /// The latest unicast. Others to its destination at the same time share its transmission.

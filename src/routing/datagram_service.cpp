@@ -8,6 +8,10 @@ namespace {
 /// A public key and a signature in DER, each after its length.
 constexpr std::size_t kMaxDatagramCredentialSize = 1 + 91 + 1 + 72;
 
+ControlClass classify_port(DatagramPort port) {
+  return port == DatagramPort::coverage ? ControlClass::coverage : ControlClass::urgent;
+}
+
 }  // namespace
 
 DatagramService::DatagramService(Environment& environment, SecureLink& link,
@@ -18,6 +22,7 @@ DatagramService::DatagramService(Environment& environment, SecureLink& link,
       selector_(selector),
       key_(std::move(key)),
       loopback_timer_(environment.scheduler, [this] {
+        hop_count_ = 0;
         for (const auto& [port, body] : std::exchange(loopback_queue_, {})) {
           deliver_datagram(table_.get_local_id(), port, body);
         }
@@ -76,6 +81,7 @@ void DatagramService::on_datagram(const Adjacency& sender, ByteReader& value) {
   if (header.destination == table_.get_local_id()) {
     const std::optional<ByteSpan> body = verify_payload(header, value.get_remaining());
     if (!body) return environment_.counters.increment("drop.datagram_unauthorized");
+    hop_count_ = kMaxHopCount - header.hop_limit + 1;
     return deliver_datagram(header.source, header.port, *body);
   }
   if (!table_.is_pole() || header.hop_limit-- == 0) {
@@ -96,9 +102,8 @@ void DatagramService::forward_datagram(const Header& header, ByteSpan payload) {
   writer.write_integer(header.port);
   writer.write_integer(header.hop_limit);
   writer.write_bytes(payload);
-  link_.send_with_retries(
-      *next_hop, encode_record(RecordType::datagram, value),
-      header.port == DatagramPort::coverage ? ControlClass::coverage : ControlClass::urgent);
+  link_.send_with_retries(*next_hop, encode_record(RecordType::datagram, value),
+                          classify_port(header.port));
 }
 
 void DatagramService::deliver_datagram(NodeId source, DatagramPort port, ByteSpan body) {

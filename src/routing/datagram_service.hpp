@@ -17,6 +17,8 @@ class DatagramService {
 
   void send_datagram(NodeId destination, DatagramPort port, ByteSpan body);
   void set_handler(DatagramPort port, Handler handler) { handlers_[port] = std::move(handler); }
+  /// See DatagramTransport::get_datagram_hop_count().
+  unsigned get_hop_count() const { return hop_count_; }
 
  private:
   struct Header {
@@ -43,6 +45,7 @@ class DatagramService {
   /// Datagrams from this node to itself. They are delivered outside send_datagram().
   std::vector<std::pair<DatagramPort, Bytes>> loopback_queue_;
   Timer loopback_timer_;
+  unsigned hop_count_ = 0;
 };
 
 }  // namespace ridgecast::routing

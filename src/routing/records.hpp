@@ -24,6 +24,7 @@ enum class RecordType : std::uint8_t {
   route_digest = 14,
   silence_notice = 15,
   cell_report = 20,
+  custody_advertisement = 21,
 };
 
 inline void append_record(Bytes& records, RecordType type, ByteSpan value) {

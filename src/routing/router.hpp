@@ -43,6 +43,20 @@ struct FoundHolder {
   bool is_degraded = false;
 };
 
+/// A segment's position in the order of all that one node has published.
+struct PublishedPosition {
+  NodeId origin{};
+  std::uint64_t version = 0;
+  SegmentNumber segment = 0;
+
+  auto operator<=>(const PublishedPosition&) const = default;  // NOLINT(modernize-use-nullptr)
+};
+
+/// Returns the poles that have advertised custody of a segment.
+using AdvertisedHolderLister = std::function<std::vector<NodeId>(PublishedPosition)>;
+/// Gets the body of a neighbouring pole's broadcast_advertisement().
+using AdvertisementHandler = std::function<void(NodeId sender, ByteSpan body)>;
+
 /// Gets each degraded holder that is the best so far, while a search goes on.
 using DegradedHolderHandler = std::function<void(const FoundHolder&)>;
 /// Returns how many layers this node holds, or 0 unless those of the query are intact.
@@ -58,6 +72,7 @@ enum class DatagramPort : std::uint8_t {
   inventory,
   /// The inventories that requests for missing names cause. Its datagrams get only spare airtime.
   coverage,
+  distant_copy,
 };
 
 /// The authenticated nodes one hop away.
@@ -137,6 +152,8 @@ class NextHopPolicy {
   /// it receives (0 if unknown).
   virtual void set_stream_demand(StreamId stream, NodeId origin, double viewer_count,
                                  unsigned layer_count) = 0;
+  /// While `is_listener` is true, this node can share a parent's transmissions with its siblings.
+  virtual void set_listener(bool /*is_listener*/) {}
 };
 
 /// Finds the poles that hold a segment, and answers their searches.
@@ -152,6 +169,14 @@ class HolderLocator {
   /// `count_layers` is consulted in the last ring of a search, which no custodian has answered.
   virtual void set_cached_layer_counter(const HeldLayerCounter& /*count_layers*/) {}
   virtual void set_holder_prefetcher(const HolderPrefetcher& /*prefetch*/) {}
+
+  /// Sends `body` once to the neighbours. Returns false if the control budget has no room.
+  virtual bool broadcast_advertisement(ByteSpan /*body*/) { return false; }
+  virtual void set_advertisement_handler(const AdvertisementHandler& /*handler*/) {}
+  /// What a pole has advertised may be outdated, so a search must follow if those poles refuse.
+  AdvertisedHolderLister list_advertised_holders = [](PublishedPosition) {
+    return std::vector<NodeId>();
+  };
 };
 
 /// Advertises this node's load to its neighbours, and receives theirs.
@@ -183,6 +208,8 @@ class DatagramTransport {
   virtual void send_datagram(NodeId destination, DatagramPort port, ByteSpan body) = 0;
   virtual void set_datagram_handler(DatagramPort port,
                                     std::function<void(NodeId source, ByteSpan)> handler) = 0;
+  /// Inside a handler, returns how many links its datagram has crossed.
+  virtual unsigned get_datagram_hop_count() const { return 0; }
 };
 
 /// All of a node's routing, as its owner sees it; other clients take only the interfaces above that

@@ -36,6 +36,8 @@ struct Tuning {
   double idle_control_share = 0.35;
   /// The channel time that can be saved up: enough to rebuild the routes around many dead poles.
   Duration control_burst = 3s;
+  /// The share of the channel that one node may take for offers and receipts, beside the budget.
+  double custody_share = 0.005;
   /// Carrier sense reaches up to this many times as far as a link, with line of sight.
   double interference_range_ratio = 3;
   /// The part of `control_share` for hellos. Route updates are guaranteed half of the rest.
