@@ -123,10 +123,13 @@ void Gateway::route_request(http::Exchange& exchange) {
   }
   if (path == "/metrics") return serve_metrics(exchange);
   if (path == "/channel") {
+    std::optional<cell::Client> client = describe_client(exchange.get_request());
+    if (client && config_.find_station)
+      client->find_station =
+          std::bind_front(config_.find_station, exchange.get_request().client_address);
     return open_page_socket(
-        exchange, pages_, media_files_, node_.get_transport().get_phone_copies(),
-        describe_client(exchange.get_request()), hash_client_address(exchange.get_request()),
-        node_.get_cell() != nullptr);
+        exchange, pages_, media_files_, node_.get_transport().get_phone_copies(), std::move(client),
+        hash_client_address(exchange.get_request()), node_.get_cell() != nullptr);
   }
   if (path == "/ndn") return open_ndn_face(exchange);
   serve_page(exchange);

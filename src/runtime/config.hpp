@@ -50,6 +50,8 @@ struct GatewayConfig {
   std::size_t max_connections_per_address = 32;
   /// The emulator's fault socket, which the operator's map may use. No file can configure it.
   std::filesystem::path fault_socket;
+  /// The emulator's replacement for the ARP table. No file can configure it.
+  std::function<std::optional<LinkAddress>(const std::string& ip_address)> find_station;
   /// PEM files, each with a private key and its certificate chain. Empty: no HTTPS.
   std::vector<std::filesystem::path> tls_certificates;
   /// The player's URL and the Wi-Fi network's name at every pole. Empty: unknown.

@@ -43,17 +43,23 @@ void append_signed_packets(Bytes& file, ByteSpan packets) {
   ByteWriter(file).write_bytes(box);
 }
 
-Bytes extract_signed_content(ByteSpan file) {
-  Bytes content = mp4::join_fields(find_last_box(file, "free"));
+std::optional<SignedContent> parse_signed_file(ByteSpan file) {
+  const ByteSpan packets = find_last_box(file, "free");
   std::vector<ByteSpan> tracks = find_boxes(find_last_box(file, "moof"), "traf");
-  if (tracks.empty()) return content;
+  if (tracks.empty()) return SignedContent{packets};
   tracks.resize(2);
   ByteReader data(find_last_box(file, "mdat"));
-  const auto payloads =
-      split_segment({read_track_samples(tracks[0], data, kFramesPerSegment),
-                     read_track_samples(tracks[1], data, kAudioPacketsPerSegment)});
-  if (!payloads) return {};
-  for (const Bytes& payload : *payloads) ByteWriter(content).write_bytes(payload);
+  auto payloads = split_segment({read_track_samples(tracks[0], data, kFramesPerSegment),
+                                 read_track_samples(tracks[1], data, kAudioPacketsPerSegment)});
+  if (!payloads) return std::nullopt;
+  return SignedContent{packets, std::move(*payloads)};
+}
+
+Bytes extract_signed_content(ByteSpan file) {
+  const std::optional<SignedContent> parsed = parse_signed_file(file);
+  if (!parsed) return {};
+  Bytes content = mp4::join_fields(parsed->packets);
+  for (const Bytes& payload : parsed->payloads) ByteWriter(content).write_bytes(payload);
   return content;
 }
 

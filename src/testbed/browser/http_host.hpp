@@ -1,7 +1,7 @@
 #pragma once
 
 #include "node/node.hpp"
-#include "testbed/tcp/tcp_host.hpp"
+#include "testbed/browser/pole_connection.hpp"
 
 namespace ridgecast::testbed {
 
@@ -23,6 +23,10 @@ struct HttpHost {
   /// The largest TCP payload of one frame.
   std::size_t slice_size;
   TcpHost tcp{node.get_environment(), node.get_link_layer(), ports, [this] { return find_pole(); }};
+  /// Opens a page's connections. `ridgecast emulate` can replace the model with real sockets.
+  PoleConnector connect_to_pole = [this] {
+    return open_model_connection(tcp, get_scheduler(), slice_size);
+  };
 
   Scheduler& get_scheduler() const { return node.get_environment().scheduler; }
   TimePoint now() const { return get_scheduler().now(); }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "testbed/tcp/tcp_sender.hpp"
 
 /// The testbed's framing of HTTP and WebSocket messages. The text of a channel's messages is the
@@ -31,6 +33,8 @@ struct MessageBody {
   std::vector<Slices> parts;
   /// The signed manifest of the layers.
   Slices manifest;
+  /// Returns the fMP4 file in which a real gateway sent the members above; empty in the model.
+  std::function<Bytes()> build_file;
 
   std::size_t get_size() const;
 };

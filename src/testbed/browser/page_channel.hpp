@@ -30,15 +30,12 @@ class PageChannel {
 
  private:
   void on_upgraded();
-  void on_progress();
 
   HttpHost& host_;
   Handlers handlers_;
-  std::unique_ptr<TcpSocket> socket_;
-  std::unique_ptr<TcpSocket> opening_socket_;
-  std::unique_ptr<TcpSocket> probe_socket_;
-  std::optional<TimePoint> message_start_;
-  std::size_t part_count_ = 0;
+  std::unique_ptr<PoleConnection> socket_;
+  std::unique_ptr<PoleConnection> opening_socket_;
+  std::unique_ptr<PoleConnection> probe_socket_;
 };
 
 }  // namespace ridgecast::testbed

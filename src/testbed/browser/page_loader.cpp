@@ -40,11 +40,11 @@ void PageLoader::send_request() {
   if (!on_loaded_ && (is_watching_ || missing_id == visible_ids_.end())) return;
   request_ = on_loaded_ ? Message{MessageKind::document_request}
                         : Message{MessageKind::thumbnail_request, *missing_id};
-  if (!socket_) socket_ = host_.tcp.connect_to_pole();
+  if (!socket_) socket_ = host_.connect_to_pole();
   socket_->set_handlers(
-      {.on_message = [this](const Slices& slices) { on_response(decode_message(slices)); },
+      {.on_message = [this](const Message& response, TimePoint) { on_response(response); },
        .on_closed = [this] { retry_request(); }});
-  socket_->write(encode_message(*request_, host_.slice_size));
+  socket_->send_message(*request_);
   timer_.start_after(kRequestTimeout);
 }
 

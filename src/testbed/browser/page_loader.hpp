@@ -29,7 +29,7 @@ class PageLoader {
   /// Absent unless a request is outstanding.
   std::optional<Message> request_;
   bool is_watching_ = false;
-  std::unique_ptr<TcpSocket> socket_;
+  std::unique_ptr<PoleConnection> socket_;
   Timer timer_;
 };
 

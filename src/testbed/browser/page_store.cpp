@@ -57,6 +57,7 @@ sharing::CopyRanges PageStore::list_copies() const {
 Bytes PageStore::read_copy(SegmentKey key, unsigned /*layer_count*/) const {
   const MessageBody* body = find_body(key);
   if (body == nullptr) return {};
+  if (body->build_file) return body->build_file();
   Slices slices = body->manifest;
   for (const Slices& part : body->parts) slices.insert(slices.end(), part.begin(), part.end());
   return join_slices(slices);

@@ -8,6 +8,8 @@ namespace ridgecast::testbed {
 namespace {
 
 constexpr Duration kMaxValidLag = 10ms;
+/// A third of the smallest buffer that a viewer has.
+constexpr Duration kMaxValidStall = 500ms;
 
 /// Returns what the viewers ran: "browser", "node", "mixed", or "none" if there are no viewers.
 std::string_view describe_clients(const RunIndex& run) {
@@ -35,6 +37,7 @@ boost::json::object describe_run(const RunIndex& run, bool is_valid) {
           {"duration_s", to_seconds(run.settings.duration)},
           {"valid", is_valid},
           {"lag_p99_ms", 1000 * to_seconds(outcome.lag_p99)},
+          {"longest_stall_ms", 1000 * to_seconds(outcome.longest_stall.value_or(0s))},
           {"host_drop_count", outcome.host_drop_count},
           {"node_count", run.plan.nodes.size()},
           {"process_count", outcome.process_count},
@@ -91,7 +94,8 @@ boost::json::object build_summary(const RunIndex& run, const CheckResult& result
 
 CheckResult check_run(const RunIndex& run) {
   const RunOutcome& outcome = run.history.outcome;
-  CheckResult result{.is_valid = outcome.lag_p99 <= kMaxValidLag && outcome.host_drop_count == 0};
+  CheckResult result{.is_valid = outcome.lag_p99 <= kMaxValidLag && outcome.host_drop_count == 0 &&
+                                 outcome.longest_stall <= kMaxValidStall};
   result.sessions = reconstruct_sessions(run, result.violations);
   check_sent_data(run, result.violations);
   check_custody(run, result.violations);

@@ -21,10 +21,12 @@ struct RunOutcome {
   std::uint64_t host_drop_count = 0;
   /// Absent in the histories of 82b5ee6 and earlier.
   std::optional<std::uint64_t> event_count;
+  /// The furthest that a radio or the pages fell behind real time. Absent in a simulation.
+  std::optional<Duration> longest_stall;
 };
 BOOST_DESCRIBE_STRUCT(RunOutcome, (),
                       (driver, strategy, wall_time, process_count, lag_p99, host_drop_count,
-                       event_count))
+                       event_count, longest_stall))
 
 struct History {
   SitePlan plan;

@@ -51,9 +51,11 @@ std::string format_heading(const Summary& summary) {
   return text + fmt::format(
                     "NOT VALID: this host is too small or too busy for the run (p99 lag {} ms, "
                     "limit 10 ms; "
-                    "{} frames dropped).\nThe figures below do not describe the radio. Use more "
+                    "longest stall {} ms, limit 500 ms; {} frames dropped).\nThe figures below do "
+                    "not describe the radio. Use more "
                     "cores, or 'ridgecast simulate'.\n",
-                    get_text("lag_p99_ms"), get_text("host_drop_count"));
+                    get_text("lag_p99_ms"), get_text("longest_stall_ms"),
+                    get_text("host_drop_count"));
 }
 
 std::string describe_batteries(const Summary& batteries) {

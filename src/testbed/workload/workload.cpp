@@ -60,8 +60,9 @@ struct Workload::Parts {
     recorder.record_event(std::move(event));
   }
 
-  void start_http(const std::vector<KernelPort*>& ports) {
+  void start_http(const std::vector<KernelPort*>& ports, PoleConnector connect_to_pole) {
     http_host = std::make_unique<HttpHost>(node, ports, spec.path_mtu - kTcpHeaderSize);
+    if (connect_to_pole) http_host->connect_to_pole = std::move(connect_to_pole);
     if (!spec.is_http_server) {
       page = std::make_unique<Page>(*http_host, recorder.to_time_point(draw_page_open_time(spec)),
                                     spec.is_cdn() ? 0 : node.get_config().cache_bytes,
@@ -91,14 +92,15 @@ struct Workload::Parts {
 };
 
 Workload::Workload(const WorkloadSpec& spec, Node& node, const std::vector<KernelPort*>& ports,
-                   NodeRecorder& recorder, PayloadDigestCache& digest_cache)
+                   NodeRecorder& recorder, PayloadDigestCache& digest_cache,
+                   PoleConnector connect_to_pole)
     : parts_(new Parts{spec, node, recorder, digest_cache}) {
   if (const std::optional<Identity>& identity = node.get_config().identity) {
     recorder.record_event(NodeStarted{static_cast<std::uint64_t>(identity->get_id())});
   }
   if (spec.is_clip_probe) parts_->clip_probe = std::make_unique<ClipProbe>(node, recorder);
   if (spec.is_http_server || (spec.viewer && (spec.viewer->is_browser || spec.is_cdn())))
-    parts_->start_http(ports);
+    parts_->start_http(ports, std::move(connect_to_pole));
   const std::optional<Duration> power_lost_at = spec.find_last_power_loss(recorder.get_run_time());
   for (const PublicationSpec& publication : parts_->spec.publications) {
     if (!publication.is_live && publication.publish_at < power_lost_at) continue;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "testbed/tcp/kernel_port.hpp"
+#include "testbed/browser/pole_connection.hpp"
 #include "testbed/workload/node_recorder.hpp"
 #include "testbed/workload/payload_digest_cache.hpp"
 #include "testbed/workload/workload_spec.hpp"
@@ -12,9 +12,11 @@ namespace ridgecast::testbed {
 /// Environment, a Node and a Workload in this order, and destroys them in reverse.
 class Workload {
  public:
-  /// `ports[i]` is the network interface of face i.
+  /// `ports[i]` is the network interface of face i. A page opens its connections with
+  /// `connect_to_pole`, unless that is empty.
   Workload(const WorkloadSpec& spec, Node& node, const std::vector<KernelPort*>& ports,
-           NodeRecorder& recorder, PayloadDigestCache& digest_cache);
+           NodeRecorder& recorder, PayloadDigestCache& digest_cache,
+           PoleConnector connect_to_pole = {});
   ~Workload();
 
   void handle_command(const WorkloadCommand& command);

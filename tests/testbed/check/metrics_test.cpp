@@ -172,6 +172,13 @@ TEST_F(Metrics, InvalidatesARunWithLagOrHostDrops) {
   EXPECT_EQ(check_history().summary.at("valid"), false);
 }
 
+TEST_F(Metrics, InvalidatesARunWhoseHostStalled) {
+  history.outcome = {.longest_stall = 500ms};
+  EXPECT_TRUE(check_history().has_passed());
+  history.outcome = {.longest_stall = 501ms};
+  EXPECT_EQ(check_history().summary.at("valid"), false);
+}
+
 TEST_F(Metrics, SumsTheAirtimeAccountsOfTheSiteAndAroundTheBusiestPole) {
   for (NodeIndex pole = 0; pole < 4; ++pole) {
     AirtimeAccount account{0, std::vector<AirtimeCosts>(AirtimeAccount::kUseCount)};

@@ -23,6 +23,7 @@ function assessSessions(summary) {
   if (!summary.valid) {
     const details = [
       `The host was too small or too busy (p99 lag ${formatNumber(summary.lag_p99_ms, 1)} ms, ` +
+        `longest stall ${formatNumber(summary.longest_stall_ms, 0)} ms, ` +
         `${summary.host_drop_count} frames dropped), so these figures do not describe the radio.`,
     ];
     return { grade: "failed", answer: "Not known", details, phrase: "Not valid" };
