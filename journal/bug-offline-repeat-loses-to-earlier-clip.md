@@ -14,5 +14,6 @@ Ages are lower bounds from monotonic clocks, so a later publication is never rep
 **Test.** `tests/cases/history/offline_repeat_loses_to_earlier_clip.py`.
 
 **A race in that check.** The test failed in one of five full runs: `publish` exited with 1 and `not_ready`, 0.2 s after the partition healed. A node that was out of range counts as ready until it meets a pole,
-and then catches up. That can happen between the command's wait for readiness and its queries of the directory. `not_ready` from those queries now means another poll, within `--timeout`.
-The cause is from the log and the source; no test forces that order.
+and then catches up. That can happen between the command's wait for readiness and its queries of the directory. The first fix made `publish` poll again.
+But `live`, `revoke`, `restore`, `set-time`, `announce`, `export` and `ls --all` had the same window, and in `live` it ended the feed. So the control client now repeats each such query once the node is ready.
+`ControlClientTest` forces the order with a scripted daemon.

@@ -42,7 +42,6 @@ void list_all_versions(const ListOptions& options) {
   TableRows rows = {{"NAME", "STATE", "RECEIVED", "KEY"}};
   Json versions = Json::array();
   control::Client client(options.socket_path);
-  client.wait_until_ready();
   client.visit_history(prefix, [&](const NameHistory& history, Duration now) {
     for (const VersionHistory& version : history.versions) {
       if (versions.size() == options.limit) return;

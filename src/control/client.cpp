@@ -248,19 +248,30 @@ void Client::wait_until_ready() {
   while (get_status().at("is_ready") == false) std::this_thread::sleep_for(50ms);
 }
 
+Json Client::query_directory(std::string_view method, const Json& parameters) {
+  while (true) {
+    try {
+      return connection_->call_for_result(method, parameters);
+    } catch (const Failure& failure) {
+      if (failure.get_code() != ErrorCode::not_ready) throw;
+    }
+    wait_until_ready();
+  }
+}
+
 void Client::publish_record(const Buffer& record, const Buffer& certificate) {
   connection_->call_method("publish_record", Json::object(),
                            std::array{copy_bytes(record), copy_bytes(certificate)});
 }
 
 std::uint64_t Client::get_highest_version(const ndn::Name& name) {
-  return connection_->call_for_result("get_highest_version", {{"name", name}});
+  return query_directory("get_highest_version", {{"name", name}});
 }
 
 void Client::visit_history(const ndn::Name& prefix,
                            const std::function<void(const NameHistory&, Duration)>& visit) {
   for (HistoryQuery query{prefix};;) {
-    const std::vector<NameHistory> page = connection_->call_for_result("list_history", query);
+    const std::vector<NameHistory> page = query_directory("list_history", query);
     if (page.empty()) return;
     const Duration now = read_unix_time();
     for (const NameHistory& history : page) visit(history, now);
@@ -269,12 +280,12 @@ void Client::visit_history(const ndn::Name& prefix,
 }
 
 NameHistory Client::get_history(const ndn::Name& name) {
-  const Json page = connection_->call_for_result("list_history", HistoryQuery{name});
+  const Json page = query_directory("list_history", HistoryQuery{name});
   if (page.empty() || page[0].at("name").get<ndn::Name>() != name) return {name};
   return page[0];
 }
 
-Generations Client::get_generations() { return connection_->call_for_result("get_generations"); }
+Generations Client::get_generations() { return query_directory("get_generations", Json::object()); }
 
 bool Client::is_key_known(NodeId key_id) {
   return connection_->call_for_result("is_key_known", {{"id", key_id}});
@@ -298,7 +309,7 @@ std::optional<VersionHistory> Client::find_version_history(const Stream& stream)
 }
 
 std::optional<directory::Fingerprint> Client::find_time_setting(SiteTime min_time) {
-  return connection_->call_for_result("find_time_setting", {{"min_time", min_time}})
+  return query_directory("find_time_setting", {{"min_time", min_time}})
       .get<std::optional<directory::Fingerprint>>();
 }
 

@@ -91,6 +91,7 @@ class Client {
   std::vector<PublicationStatus> list_publications();
 
   /// Blocks until the node has caught up with the directory, which ends even with no neighbour.
+  /// The queries of versions, histories, generations and time settings wait for that themselves.
   void wait_until_ready();
   /// See Directory::publish_record().
   void publish_record(const Buffer& record, const Buffer& certificate);
@@ -122,6 +123,11 @@ class Client {
 
  private:
   class Connection;
+
+  /// Calls a method that the daemon refuses while it catches up, as often as it takes. A node
+  /// starts to catch up whenever its isolation ends, also just after wait_until_ready().
+  nlohmann::json query_directory(std::string_view method, const nlohmann::json& parameters);
+
   std::unique_ptr<Connection> connection_;
 };
 

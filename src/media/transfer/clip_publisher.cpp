@@ -34,11 +34,14 @@ std::optional<PublicationStatus> find_publication(control::Client& client,
 }
 
 /// Returns true if a higher version than that of `clip` has its name, although it had reached the
-/// poles `elapsed` ago.
-bool is_replaced_by_earlier_version(control::Client& client, const Stream& clip, Duration elapsed) {
+/// poles by `started_at`.
+bool is_replaced_by_earlier_version(control::Client& client, const Stream& clip,
+                                    std::chrono::steady_clock::time_point started_at) {
   const std::uint64_t highest_version = client.get_highest_version(clip.name);
   if (highest_version <= clip.version) return false;
   const NameHistory history = client.get_history(clip.name);
+  // The queries can wait for the node, and the ages include that time.
+  const auto elapsed = std::chrono::ceil<Duration>(std::chrono::steady_clock::now() - started_at);
   bool is_replaced = false;
   for (const VersionHistory& version : history.versions) {
     if (version.version <= clip.version || version.version > highest_version ||
@@ -50,18 +53,6 @@ bool is_replaced_by_earlier_version(control::Client& client, const Stream& clip,
     is_replaced = true;
   }
   return is_replaced;
-}
-
-/// Returns the result of `query_directory`, or nothing if the node is catching up. A node that
-/// meets a pole starts to catch up at any time, also just after it has reported that it is ready.
-template <typename Query>
-auto try_directory_query(Query query_directory) -> std::optional<decltype(query_directory())> {
-  try {
-    return query_directory();
-  } catch (const Failure& failure) {
-    if (failure.get_code() != ErrorCode::not_ready) throw;
-    return std::nullopt;
-  }
 }
 
 }  // namespace
@@ -84,12 +75,9 @@ PublicationStatus publish_clip(PublisherConnection& connection,
     if (!connection.has_publication()) {
       // Until then the daemon cannot tell whether an earlier version is still playable.
       if (client.get_status().at("is_ready") == false) return PublicationStatus{};
-      const auto search_result = try_directory_query([&] {
-        if (awaited) connection.check_not_withdrawn(*awaited);
-        return find_publication(client, description, connection.get_retention(), awaited);
-      });
-      if (!search_result) return PublicationStatus{};
-      const std::optional<PublicationStatus>& existing = *search_result;
+      if (awaited) connection.check_not_withdrawn(*awaited);
+      const auto existing =
+          find_publication(client, description, connection.get_retention(), awaited);
       if (existing && !existing->stream) return *existing;
       // A crash of the daemon can undo confirm_publication(), and so the renewal of the retention.
       const bool needs_confirmation =
@@ -113,18 +101,10 @@ PublicationStatus publish_clip(PublisherConnection& connection,
     if (!status.is_safe_to_leave) return status;
     // The version was chosen by the records that the node had, perhaps out of range. Poles that
     // hold a reused one acknowledge it before the node has caught up.
-    const std::optional<bool> is_replaced = try_directory_query([&] {
-      if (is_reused) client.check_directory_coverage();
-      client.wait_until_ready();
-      const auto elapsed = std::chrono::steady_clock::now() - started_at;
-      return is_replaced_by_earlier_version(client, *status.stream,
-                                            std::chrono::ceil<Duration>(elapsed));
-    });
-    if (is_replaced == false) return status;
-    if (is_replaced == true) {
-      awaited = nullptr;
-      start_version(client);
-    }
+    if (is_reused) client.check_directory_coverage();
+    if (!is_replaced_by_earlier_version(client, *status.stream, started_at)) return status;
+    awaited = nullptr;
+    start_version(client);
     return PublicationStatus{.segment_count = status.segment_count};
   });
 }

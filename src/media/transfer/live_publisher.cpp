@@ -48,7 +48,6 @@ void LivePublisher::synchronize_feed(control::Client& client) {
 void LivePublisher::finish_interrupted_versions(control::Client& client) {
   open_frame_count_ = 0;
   if (versions_.empty()) return;
-  client.wait_until_ready();
   connection_.check_not_withdrawn(versions_.back().get_stream());
   // Viewers would stop at the end of a version that has no successor yet.
   if (!backlog_.empty()) connection_.start_publication(description_);

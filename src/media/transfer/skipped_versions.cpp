@@ -56,7 +56,6 @@ std::vector<SkippedVersion> list_untrusted_feed_versions(control::Client& client
     }
     return skipped_versions;
   }
-  client.wait_until_ready();
   for (const VersionHistory& version : client.get_history(content_name).versions) {
     if (version.kind == StreamKind::live && version.is_hidden_by_key() &&
         is_selected(version.version)) {
