@@ -9,3 +9,7 @@ Two models that tested publishing at 1cc9473 saw it. MPEG-TS after an MP4 file, 
 **Cost.** One more read. A pipe is not checked for this.
 
 **Test.** `tests/cases/publishing/other_format_after_mp4_is_dropped.py`, which failed before the fix.
+
+**The whole kind.** An MP4 file after MPEG-PS was dropped too, so all 144 pairs of 12 formats were published. Two causes accounted for the silent losses. MPEG-PS, NUT, Ogg, Y4M and raw H.264 had no signature
+in the search. And the demuxers of MPEG-PS, NUT and raw bitstreams search any data for packets, so the other file need not follow their last one. Such a file is now searched as a whole, and FFmpeg's probe must confirm a short signature.
+One pair remains: raw H.264 after MPEG-PS, which may hold the same bytes in its packets. A pipe of those three formats is not searched. The test is `recording_of_other_format_is_dropped.py`.

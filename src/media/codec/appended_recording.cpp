@@ -5,22 +5,53 @@ namespace {
 
 using namespace std::string_view_literals;
 
-/// By format, bytes near the start of every file that no later part repeats.
-constexpr std::array<std::pair<std::string_view, std::string_view>, 5> kFileSignatures{
-    {{"asf", "\x30\x26\xb2\x75\x8e\x66\xcf\x11"sv},
-     {"avi", "AVI LIST"sv},
-     {"flv", "FLV\1"sv},
-     {"matroska,webm", "\x42\x86\x81\x01\x42\xf7\x81\x01"sv},
-     {"mxf", "\x06\x0e\x2b\x34\x02\x05\x01\x01\x0d\x01\x02\x01\x01\x02"sv}}};
+/// Bytes at a fixed distance from the start of every file of a format.
+struct FileSignature {
+  std::string_view format_name;
+  std::string_view bytes;
+  /// Other data has these bytes by chance, so FFmpeg must also recognise the format there.
+  bool needs_probe = false;
+};
+
+constexpr std::string_view kMxfSignature =
+    "\x06\x0e\x2b\x34\x02\x05\x01\x01\x0d\x01\x02\x01\x01\x02"sv;
+constexpr std::array<FileSignature, 9> kContainerSignatures{{
+    {"asf", "\x30\x26\xb2\x75\x8e\x66\xcf\x11"sv},
+    {"avi", "AVI LIST"sv},
+    {"flv", "FLV\1"sv, true},
+    {"matroska,webm", "\x42\x86\x81\x01\x42\xf7\x81\x01"sv},
+    {"mpeg", "\0\0\1\xba"sv, true},
+    {"mxf", kMxfSignature},
+    {"nut", "nut/multimedia container"sv},
+    {"ogg", "OggS\0\2\0\0\0\0\0\0\0\0"sv},
+    {"yuv4mpegpipe", "YUV4MPEG2 W"sv},
+}};
+/// Containers hold these too, so they count only outside a container's packets.
+constexpr std::array<FileSignature, 2> kBitstreamSignatures{{
+    {"h264", "\0\0\0\1\x67"sv, true},
+    {"hevc", "\0\0\0\1\x40\1"sv, true},
+}};
+/// These demuxers search any data for packets, so another file need not follow their last one.
+constexpr std::array<std::string_view, 5> kResynchronizingFormats{"h264", "hevc", "mpeg",
+                                                                  "mpegvideo", "nut"};
 constexpr std::size_t kTransportPacketSize = 188;
 /// This many sync bytes at the distance of a packet are MPEG-TS.
 constexpr std::size_t kMinSyncByteCount = 10;
 
-std::string_view get_file_signature(const AVInputFormat& format) {
-  for (const auto& [name, signature] : kFileSignatures) {
-    if (name == format.name) return signature;
-  }
-  return {};
+bool has_signature(std::span<const FileSignature> signatures, std::string_view format_name) {
+  return std::ranges::count(signatures, format_name, &FileSignature::format_name) > 0;
+}
+
+/// Returns an empty name if FFmpeg recognises no format at the start of `text`.
+std::string_view probe_format_name(std::string_view text) {
+  const ByteSpan head = to_bytes(text.substr(0, kProbeSize));
+  Bytes block(head.begin(), head.end());
+  block.resize(head.size() + AVPROBE_PADDING_SIZE);
+  const AVProbeData data{
+      .filename = "", .buf = block.data(), .buf_size = static_cast<int>(head.size())};
+  int score = AVPROBE_SCORE_RETRY;
+  const AVInputFormat* format = av_probe_input_format2(&data, /*is_opened=*/1, &score);
+  return format == nullptr ? "" : format->name;
 }
 
 bool starts_transport_stream(std::string_view text) {
@@ -31,19 +62,41 @@ bool starts_transport_stream(std::string_view text) {
   return true;
 }
 
-/// Returns the index of the start of any recording in `text`, or npos.
-std::size_t find_any_signature(std::string_view text) {
+std::size_t find_signature(std::string_view text, const FileSignature& signature) {
+  std::size_t index = text.find(signature.bytes);
+  if (!signature.needs_probe) return index;
+  while (index != std::string_view::npos &&
+         probe_format_name(text.substr(index)) != signature.format_name) {
+    // Each probe covers its block, so that a file full of signatures takes linear time.
+    index = text.find(signature.bytes, index + kProbeSize / 8);
+  }
+  return index;
+}
+
+/// Returns the index of the start of any container in `text` but `ignored_format_name`, or npos.
+std::size_t find_container(std::string_view text, std::string_view ignored_format_name) {
   constexpr std::size_t kBoxSizeLength = 4;
   std::size_t first_index = std::string_view::npos;
-  for (const auto& entry : kFileSignatures)
-    first_index = std::min(first_index, text.find(entry.second));
+  for (const FileSignature& signature : kContainerSignatures) {
+    if (signature.format_name != ignored_format_name)
+      first_index = std::min(first_index, find_signature(text, signature));
+  }
   for (std::size_t index = 0; index < std::min(first_index, text.size()); ++index) {
     const std::string_view rest = text.substr(index);
     // Only the last byte of the size of an `ftyp` box is not 0.
     const bool is_movie = rest.size() > kBoxSizeLength && rest.starts_with("\0\0\0"sv) &&
                           rest.substr(kBoxSizeLength).starts_with("ftyp");
-    if (is_movie || starts_transport_stream(rest)) return index;
+    if (is_movie || (starts_transport_stream(rest) && probe_format_name(rest) == "mpegts"))
+      return index;
   }
+  return first_index;
+}
+
+/// Returns the index of the start of any recording in `text`, which has no packets, or npos.
+std::size_t find_recording(std::string_view text) {
+  std::size_t first_index = find_container(text, {});
+  for (const FileSignature& signature : kBitstreamSignatures)
+    first_index = std::min(first_index, find_signature(text, signature));
   return first_index;
 }
 
@@ -53,8 +106,7 @@ std::optional<std::int64_t> search_stream(
     const std::function<std::size_t(std::string_view)>& find_index) {
   constexpr int kBlockSize = 1 << 16;
   Bytes block(kBlockSize);
-  for (; avio_seek(&stream, offset, SEEK_SET) >= 0;
-       offset += kBlockSize - kMinSyncByteCount * kTransportPacketSize) {
+  for (; avio_seek(&stream, offset, SEEK_SET) >= 0; offset += kBlockSize - kProbeSize) {
     const int count = std::max(avio_read(&stream, block.data(), kBlockSize), 0);
     const std::size_t index = find_index(to_string_view(ByteSpan(block).first(count)));
     if (index != std::string_view::npos) return offset + index;
@@ -82,7 +134,10 @@ std::optional<BoxHeader> find_box(AVIOContext& stream, std::int64_t first_offset
     box.size = avio_rb32(&stream);
     box.type = avio_rl32(&stream);
     if (box.size == 1) box.size = static_cast<std::int64_t>(avio_rb64(&stream));
-    const bool is_valid = box.size >= kBoxHeaderSize && box.size <= file_size - box.offset;
+    // The start code of MPEG-PS reads as a size, and the rest of its header as no printable type.
+    const bool is_pack_header = box.size == 0x1ba && (box.type & 0xff00) < (' ' << 8);
+    const bool is_valid =
+        box.size >= kBoxHeaderSize && box.size <= file_size - box.offset && !is_pack_header;
     if (box.offset >= first_offset && (box.type == type || !is_valid)) return box;
     if (!is_valid) break;
   }
@@ -115,20 +170,16 @@ bool is_fragmented(AVIOContext& stream) {
 
 }  // namespace
 
-bool starts_recording(Bytes block) {
-  const auto size = static_cast<int>(block.size());
-  block.resize(size + AVPROBE_PADDING_SIZE);
-  const AVProbeData data{.filename = "", .buf = block.data(), .buf_size = size};
+bool starts_recording(ByteSpan block) {
   const std::string_view text = to_string_view(block);
   // Only the last byte of the size of an `ftyp` box is not 0.
   const std::size_t size_index = text.find_first_not_of('\0');
   if (size_index != std::string_view::npos && text.substr(size_index + 1).starts_with("ftyp"))
     return true;
-  int score = AVPROBE_SCORE_RETRY;
-  const AVInputFormat* format = av_probe_input_format2(&data, /*is_opened=*/1, &score);
   // Cameras append thumbnails, and taggers append ID3.
-  return format != nullptr &&
-         (format == av_find_input_format("mpegts") || !get_file_signature(*format).empty());
+  const std::string_view format_name = probe_format_name(text);
+  return format_name == "mpegts" || has_signature(kContainerSignatures, format_name) ||
+         has_signature(kBitstreamSignatures, format_name);
 }
 
 std::optional<std::int64_t> find_damaged_fragment(AVIOContext& stream, std::int64_t end_offset) {
@@ -150,16 +201,23 @@ std::optional<std::int64_t> find_appended_recording(const AVInputFormat& format,
                                                     AVIOContext& stream, std::int64_t end_offset) {
   if (stream.seekable == 0) return std::nullopt;
   if (&format == av_find_input_format("mp4")) return find_file_after_movie(stream, end_offset);
-  const std::string_view signature = get_file_signature(format);
-  if (signature.empty() && &format != av_find_input_format("ogg")) return std::nullopt;
-  if (&format == av_find_input_format("mxf")) {
+  const std::string_view name = format.name;
+  if (std::ranges::count(kResynchronizingFormats, name) > 0) {
+    const auto offset =
+        search_stream(stream, 0, [&](std::string_view text) { return find_container(text, name); });
+    // The positions of a parser's packets do not tell where the last one ends in the file.
+    if (offset || name != "nut") return offset;
+  }
+  if (!has_signature(kContainerSignatures, name)) return std::nullopt;
+  if (name == "mxf") {
     // The MXF demuxer reads on, with constant timestamps. The first header follows a short run-in.
     constexpr std::int64_t kMaxRunInSize = 1 << 16;
-    const auto offset = search_stream(stream, std::min(end_offset, kMaxRunInSize),
-                                      [&](std::string_view text) { return text.find(signature); });
+    const auto offset =
+        search_stream(stream, std::min(end_offset, kMaxRunInSize),
+                      [&](std::string_view text) { return text.find(kMxfSignature); });
     if (offset) return offset;
   }
-  return search_stream(stream, end_offset, find_any_signature);
+  return search_stream(stream, end_offset, find_recording);
 }
 
 }  // namespace ridgecast::media

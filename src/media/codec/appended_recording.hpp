@@ -10,8 +10,9 @@ namespace ridgecast::media {
 /// This many bytes are enough to recognise a format.
 inline constexpr int kProbeSize = 8192;
 
-/// Returns true if `block` begins MPEG-TS or another container, or has zeros and an MP4 file.
-bool starts_recording(Bytes block);
+/// Returns true if `block` begins a container or a raw video bitstream, or has zeros and an MP4
+/// file.
+bool starts_recording(ByteSpan block);
 
 /// Returns the position of an invalid box after the last packet of a fragmented MP4 file, which
 /// ends at `end_offset`. The demuxer takes such a box for the end. It moves the read position.
