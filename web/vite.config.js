@@ -63,7 +63,9 @@ const crewConfig = {
   plugins: [compileCpp, bundleLicenses, precompressFiles],
   build: {
     assetsInlineLimit: 0,
-    rollupOptions: { input: ["operator.html", "poster.html", "404.html"].map(resolvePath) },
+    rollupOptions: {
+      input: ["operator.html", "crew.html", "poster.html", "404.html"].map(resolvePath),
+    },
   },
 };
 

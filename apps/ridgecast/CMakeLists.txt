@@ -7,6 +7,8 @@ target_link_libraries(ridgecast PRIVATE ridgecast_daemon ridgecast_planner ridge
 target_link_libraries(ridgecast PRIVATE ridgecast_report)
 target_link_libraries(ridgecast PRIVATE ridgecast_media_transfer)
 target_link_libraries(ridgecast PRIVATE ridgecast_simulator ridgecast_emulator ridgecast_footage)
+pkg_check_modules(QRCODEGEN REQUIRED IMPORTED_TARGET qrcodegencpp)
+target_link_libraries(ridgecast PRIVATE PkgConfig::QRCODEGEN)
 if(NOT RIDGECAST_SANITIZE)
   pkg_check_modules(JEMALLOC REQUIRED IMPORTED_TARGET jemalloc)
   target_link_libraries(ridgecast PRIVATE PkgConfig::JEMALLOC)

@@ -1,5 +1,6 @@
 #include <thread>
 
+#include "content/encoding_margin.hpp"
 #include "control/json.hpp"
 #include "media/transfer/clip_publisher.hpp"
 #include "media/transfer/selection.hpp"
@@ -12,6 +13,9 @@ namespace {
 
 /// Each inventory queries all poles.
 constexpr Duration kInventoryRetryDelay = 2s;
+/// Longer than the time between two segments of a feed that is on time.
+constexpr Duration kEdgeTimeout = 3s;
+constexpr Duration kEdgePollInterval = 100ms;
 
 struct CutOptions : PublicationOptions {
   std::string source;
@@ -79,6 +83,29 @@ media::Selection check_stored_segments(control::Client& client, const media::Sel
   return source;
 }
 
+/// Waits until the running feed `stream` has published the picture that its camera captures now.
+/// Returns the end of that segment, or nothing if the feed is not delivering.
+std::optional<SegmentNumber> wait_for_present_segment(control::Client& client, const Stream& stream,
+                                                      Duration cut_duration) {
+  const auto started_at = std::chrono::steady_clock::now();
+  try {
+    const SegmentNumber first_edge = client.find_live_edge(stream, kEdgeTimeout);
+    // A segment that appears soon after the start may have been captured before it.
+    const Duration margin = cut_duration >= 2 * kSegmentDuration ? kEncodingMargin : 0s;
+    SegmentNumber past_edge = first_edge;
+    for (Duration elapsed{}; elapsed < kEdgeTimeout + margin;) {
+      std::this_thread::sleep_for(kEdgePollInterval);
+      const SegmentNumber edge = client.find_live_edge(stream, kEdgeTimeout);
+      elapsed = std::chrono::ceil<Duration>(std::chrono::steady_clock::now() - started_at);
+      if (elapsed < margin) past_edge = std::min(edge, first_edge + 1);
+      if (edge > past_edge) return past_edge + 2;
+    }
+  } catch (const Failure&) {
+    return std::nullopt;  // The inventory then tells what the feed has.
+  }
+  return std::nullopt;
+}
+
 void run_cut(const CutOptions& options) {
   if (options.range.start == 0s && !options.range.last && !options.range.duration) {
     throw_invalid_input("--last, --duration or a --start above 0 is required");
@@ -86,8 +113,15 @@ void run_cut(const CutOptions& options) {
   const ndn::Name name = get_or_throw(ndn::Name::parse_uri(options.name));
   const ndn::Name source_name = get_or_throw(ndn::Name::parse_uri(options.source));
   control::Client client(options.socket_path);
-  const media::Selection version =
-      media::select_version(client, wait_for_name(client, source_name));
+  const StreamPtr stream = wait_for_name(client, source_name);
+  const auto present_end =
+      options.range.last && stream->kind == StreamKind::live && stream->is_running_feed()
+          ? wait_for_present_segment(client, *stream, *options.range.last)
+          : std::nullopt;
+  // The feed may have ended during the wait.
+  media::Selection version = media::select_version(
+      client, stream->is_running_feed() ? wait_for_name(client, stream->versioned_name) : stream);
+  if (present_end) version.segments = version.segments.select_subrange(0, *present_end);
   media::Selection source = media::apply_range({version}, options.range).front();
   const auto [start, end] = options.range.get_interval(version.segments.get_end_time());
   const Duration requested_duration = end - start;

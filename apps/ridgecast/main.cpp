@@ -21,6 +21,7 @@ int main(int argc, char** argv) {
   add_revoke_command(app);
   add_set_time_command(app);
   add_key_command(app);
+  add_enrol_command(app);
   add_provision_command(app);
   add_fleet_command(app);
   add_publish_command(app);

@@ -24,17 +24,10 @@ void RecordSession::publish_record(const Result<Buffer>& record) {
 void RecordSession::withdraw_versions(const ndn::Name& name,
                                       std::span<const std::uint64_t> versions,
                                       bool covers_continuations) {
-  // Keeps a record within one frame. Lower versions go first, so that none becomes the latest.
-  constexpr std::size_t kMaxVersionsPerRecord = 48;
   SystemRandom random;
-  while (!versions.empty()) {
-    const auto part = versions.first(std::min(versions.size(), kMaxVersionsPerRecord));
-    publish_record(
-        sign_withdrawal({name, part.back(), std::vector(part.begin(), part.end() - 1),
-                         /*is_reversible=*/true, random.draw_bits(), covers_continuations},
-                        signer));
-    versions = versions.subspan(part.size());
-  }
+  for (const Buffer& record :
+       get_or_throw(sign_withdrawals(name, versions, covers_continuations, signer, random)))
+    publish_record(record);
 }
 
 void RecordSession::print_result(const Json& json, std::string_view text) {

@@ -38,15 +38,11 @@ Json fetch_announcements(control::Client& client) {
   return client.call_method("list_announcements", Json::object(), {}).header.at("result");
 }
 
-/// Pages sort by this time, so it is later than that of each announcement in force, also within one
-/// second or after one from a computer whose clock is ahead.
-std::chrono::seconds choose_issue_time(control::Client& client) {
-  std::chrono::seconds time = read_wall_clock();
-  for (const Json& announcement : fetch_announcements(client)) {
-    time =
-        std::max(time, std::chrono::seconds(announcement.at("issued_at").get<std::int64_t>() + 1));
-  }
-  return time;
+std::vector<SiteTime> list_issue_times(control::Client& client) {
+  std::vector<SiteTime> times;
+  for (const Json& announcement : fetch_announcements(client))
+    times.emplace_back(announcement.at("issued_at").get<std::int64_t>());
+  return times;
 }
 
 AnnouncementArea resolve_area(const SafetyAnnounceOptions& options, const Identity& site) {
@@ -91,9 +87,10 @@ bool has_reachable_pole(control::Client& client, const AnnouncementArea& area) {
 
 void send_announcement(const SafetyAnnounceOptions& options) {
   RecordSession session(options);
-  const Announcement announcement{static_cast<AnnouncementId>(SystemRandom().draw_bits()),
-                                  choose_issue_time(session.client), options.text,
-                                  resolve_area(options, session.signer)};
+  const Announcement announcement{
+      static_cast<AnnouncementId>(SystemRandom().draw_bits()),
+      choose_issue_time(read_wall_clock(), list_issue_times(session.client)), options.text,
+      resolve_area(options, session.signer)};
   // It is sent before the checks, which can take a minute on a large site.
   session.publish_record(sign_announcement(announcement, session.signer));
   const std::string id = format_id(announcement.id);

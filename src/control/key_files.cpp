@@ -1,51 +1,17 @@
 #include "control/key_files.hpp"
 
-#include <openssl/evp.h>
-
 #include <charconv>
 #include <fstream>
 
+#include "control/base64.hpp"
 #include "runtime/failure.hpp"
 #include "runtime/files.hpp"
 #include "security/signed_data.hpp"
 
 namespace ridgecast {
-namespace {
-
-using Base64Context = std::unique_ptr<EVP_ENCODE_CTX, decltype(&EVP_ENCODE_CTX_free)>;
-
-Bytes encode_base64(ByteSpan bytes) {
-  const Base64Context context(EVP_ENCODE_CTX_new(), &EVP_ENCODE_CTX_free);
-  Bytes text(EVP_ENCODE_LENGTH(bytes.size()));
-  int size = 0;
-  int final_size = 0;
-  EVP_EncodeInit(context.get());
-  EVP_EncodeUpdate(context.get(), text.data(), &size, bytes.data(), bytes.size());
-  EVP_EncodeFinal(context.get(), text.data() + size, &final_size);
-  text.resize(size + final_size);
-  return text;
-}
-
-/// Returns no bytes if `text` is not base64.
-Bytes decode_base64(ByteSpan text) {
-  const Base64Context context(EVP_ENCODE_CTX_new(), &EVP_ENCODE_CTX_free);
-  Bytes bytes(EVP_DECODE_LENGTH(text.size()));
-  int size = 0;
-  int final_size = 0;
-  EVP_DecodeInit(context.get());
-  if (EVP_DecodeUpdate(context.get(), bytes.data(), &size, text.data(), text.size()) < 0 ||
-      EVP_DecodeFinal(context.get(), bytes.data() + size, &final_size) < 0) {
-    return {};
-  }
-  bytes.resize(size + final_size);
-  return bytes;
-}
-
-}  // namespace
 
 CertificatePtr load_certificate(const std::filesystem::path& certificate_path) {
-  auto certificate =
-      decode_certificate(Buffer(decode_base64(to_bytes(read_small_file(certificate_path)))));
+  auto certificate = decode_certificate(Buffer(decode_base64(read_small_file(certificate_path))));
   if (!certificate) {
     throw_invalid_input("{} is not a base64 Ridgecast certificate: {}", certificate_path.string(),
                         certificate.error().message);
@@ -67,7 +33,7 @@ Identity load_identity(const std::filesystem::path& key_path) {
 
 void save_certificate(const Certificate& certificate,
                       const std::filesystem::path& certificate_path) {
-  create_file(certificate_path, to_string_view(encode_base64(certificate.packet)),
+  create_file(certificate_path, encode_base64_lines(certificate.packet),
               FileAccess::world_readable);
 }
 

@@ -59,6 +59,12 @@ std::string format_id(AnnouncementId id) {
   return fmt::format("{:08x}", static_cast<std::uint32_t>(id));
 }
 
+SiteTime choose_issue_time(SiteTime time, std::span<const SiteTime> in_force) {
+  for (const SiteTime other : in_force)
+    time = std::max(time, std::min(other, SiteTime::max() - SiteTime(1)) + SiteTime(1));
+  return time;
+}
+
 Result<> validate_announcement(const Announcement& announcement) {
   std::size_t patterns_size = 0;
   for (const std::string& pattern : announcement.area.label_patterns) {

@@ -61,6 +61,9 @@ struct AnnouncementClearance {
 /// Returns 8 hexadecimal digits.
 std::string format_id(AnnouncementId id);
 
+/// Returns `time`, raised to a second after that of each of `in_force`, since pages sort by it.
+SiteTime choose_issue_time(SiteTime time, std::span<const SiteTime> in_force);
+
 Result<> validate_announcement(const Announcement& announcement);
 /// The content of a record has all members but `id`.
 Bytes encode_announcement(const Announcement& announcement);

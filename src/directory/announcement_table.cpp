@@ -8,18 +8,21 @@ bool AnnouncementTable::has_higher_rank(AnnouncementId id, Rank rank) const {
 }
 
 std::optional<Fingerprint> AnnouncementTable::replace_record(
-    AnnouncementId id, Fingerprint fingerprint, std::optional<Announcement> announcement) {
+    AnnouncementId id, Fingerprint fingerprint, NodeId signer,
+    std::optional<Announcement> announcement) {
   const Rank rank(!announcement, fingerprint);
   const Rank previous_rank = std::exchange(ranks_.try_emplace(id, rank).first->second, rank);
   announcements_.erase(id);
-  if (announcement) announcements_.emplace(id, std::move(*announcement));
+  if (announcement) announcements_.try_emplace(id, std::move(*announcement), signer);
   return previous_rank == rank ? std::nullopt : std::optional(previous_rank.second);
 }
 
-std::vector<Announcement> AnnouncementTable::list_announcements() const {
+std::vector<Announcement> AnnouncementTable::list_announcements(const TrustStore& trust) const {
   std::vector<Announcement> announcements;
   announcements.reserve(announcements_.size());
-  for (const auto& [id, announcement] : announcements_) announcements.push_back(announcement);
+  for (const auto& [id, entry] : announcements_) {
+    if (!trust.is_revoked(entry.second)) announcements.push_back(entry.first);
+  }
   std::ranges::stable_sort(announcements, std::greater(), &Announcement::issued_at);
   return announcements;
 }

@@ -201,11 +201,20 @@ class DirectoryBase : public Directory {
   }
 
   std::vector<Announcement> list_announcements() const override {
-    return store_.get_index().get_announcements().list_announcements();
+    return store_.get_index().get_announcements().list_announcements(trust_);
   }
 
   void set_announcement_listener(std::function<void()> listener) override {
     store_.get_listeners().on_announcements_changed = std::move(listener);
+  }
+
+  std::vector<ShowDocument> list_show_documents(ShowKind kind) const override {
+    if (store_.get_role() == NodeRole::phone) return {};
+    return store_.get_index().get_show_table().list_documents(kind, trust_, store_.get_ages());
+  }
+
+  void set_show_listener(std::function<void()> listener) override {
+    store_.get_listeners().on_show_changed = std::move(listener);
   }
 
  protected:

@@ -2,6 +2,7 @@
 
 #include "directory/announcement.hpp"
 #include "directory/history.hpp"
+#include "directory/show_document.hpp"
 #include "routing/router.hpp"
 
 namespace ridgecast {
@@ -194,6 +195,10 @@ class Directory {
   virtual std::vector<Announcement> list_announcements() const = 0;
   /// `listener` runs when that list may have changed, and must not call into the directory.
   virtual void set_announcement_listener(std::function<void()> listener) = 0;
+  /// Returns the document in force for each subject of `kind`, by subject. A phone has none.
+  virtual std::vector<ShowDocument> list_show_documents(ShowKind kind) const = 0;
+  /// As set_announcement_listener(), for the documents of all kinds.
+  virtual void set_show_listener(std::function<void()> listener) = 0;
 
   virtual CustodyState get_custody_state(SegmentKey key) const = 0;
   /// Returns true if `key` is ordered erased, and no cut that is in custody refers to it.

@@ -69,6 +69,8 @@ bool RecordIndex::is_superseded(const DecodedRecord& record, Fingerprint fingerp
     return announcements_.has_higher_rank(announcement->id, {false, fingerprint});
   if (const auto* clearance = std::get_if<AnnouncementClearance>(&record.body))
     return announcements_.has_higher_rank(clearance->id, {true, fingerprint});
+  if (const auto* part = std::get_if<ShowPart>(&record.body))
+    return show_table_.is_superseded(*part, record.signer, fingerprint);
   const auto* setting = std::get_if<TimeSetting>(&record.body);
   return setting && site_times_.is_superseded({*setting, fingerprint});
 }
@@ -122,7 +124,11 @@ void RecordIndex::insert_body(const Restoration& restoration, const Provenance& 
 }
 
 void RecordIndex::insert_body(const Revocation& revocation, const Provenance& provenance) {
-  if (!revocation.is_preliminary) trust_.revoke_key(revocation.key_id);
+  if (!revocation.is_preliminary) {
+    trust_.revoke_key(revocation.key_id);
+    events_.on_announcements_changed();
+    events_.on_show_changed();
+  }
   revocations_.add_revocation(revocation, provenance.fingerprint);
   if (revocations_.find_generation(revocation.key_id) >= revocation.generation ||
       revocation.cutoff_delay)
@@ -186,18 +192,29 @@ void RecordIndex::insert_feed_end(StreamId id, const FeedEndEntry& feed_end) {
 }
 
 void RecordIndex::insert_body(const Announcement& announcement, const Provenance& provenance) {
-  replace_announcement(announcement.id, provenance.fingerprint, announcement);
+  replace_announcement(announcement.id, provenance, announcement);
 }
 
 void RecordIndex::insert_body(const AnnouncementClearance& clearance,
                               const Provenance& provenance) {
-  replace_announcement(clearance.id, provenance.fingerprint, std::nullopt);
+  replace_announcement(clearance.id, provenance, std::nullopt);
 }
 
-void RecordIndex::replace_announcement(AnnouncementId id, Fingerprint fingerprint,
+void RecordIndex::insert_body(const ShowPart& part, const Provenance& provenance) {
+  for (const Fingerprint superseded :
+       show_table_.insert_part(part, provenance.signer, provenance.fingerprint))
+    drop_record(superseded);
+  events_.on_show_changed();
+}
+
+void RecordIndex::replace_announcement(AnnouncementId id, const Provenance& provenance,
                                        std::optional<Announcement> announcement) {
-  if (const auto replaced = announcements_.replace_record(id, fingerprint, std::move(announcement)))
+  const std::size_t previous_count = announcements_.count_records();
+  if (const auto replaced = announcements_.replace_record(
+          id, provenance.fingerprint, provenance.signer, std::move(announcement)))
     drop_record(*replaced);
+  used_bytes_ += (announcements_.count_records() - previous_count) *
+                 (kBaseEntryBytes + kMaxAnnouncementTextSize + kMaxLabelPatternsSize);
   events_.on_announcements_changed();
 }
 

@@ -6,6 +6,7 @@
 #include "directory/announcement_table.hpp"
 #include "directory/directory.hpp"
 #include "directory/revocation_table.hpp"
+#include "directory/show_table.hpp"
 #include "directory/site_time_history.hpp"
 #include "directory/tombstone_table.hpp"
 
@@ -25,12 +26,13 @@ class RecordIndex {
     /// The index will never refer to this record again.
     std::function<void(Fingerprint)> on_record_dropped;
     std::function<void()> on_announcements_changed = [] {};
+    std::function<void()> on_show_changed = [] {};
   };
 
   RecordIndex(Scheduler& scheduler, TrustStore& trust, const RecordAges& ages,
               TombstoneTable& tombstones, Events events, NodeRole role = NodeRole::relay);
 
-  /// Returns true for a site time or an announcement that another record has replaced.
+  /// Returns true for a site time, an announcement or a document that another record has replaced.
   bool is_superseded(const DecodedRecord& record, Fingerprint fingerprint) const;
   /// `record` must not be superseded. Call refresh_streams() before the next query.
   void insert_record(const DecodedRecord& record, const Provenance& provenance);
@@ -102,9 +104,10 @@ class RecordIndex {
   std::vector<Fingerprint> list_records_ended_by(Fingerprint setting) const;
   const SiteTimeHistory& get_site_times() const { return site_times_; }
   const AnnouncementTable& get_announcements() const { return announcements_; }
+  const ShowTable& get_show_table() const { return show_table_; }
 
   const FingerprintSet& get_fingerprints() const { return fingerprints_; }
-  std::size_t get_used_bytes() const { return used_bytes_; }
+  std::size_t get_used_bytes() const { return used_bytes_ + show_table_.get_used_bytes(); }
 
  private:
   struct WithdrawalEntry : Withdrawal {
@@ -152,7 +155,8 @@ class RecordIndex {
   void insert_feed_end(StreamId id, const FeedEndEntry& feed_end);
   void insert_body(const Announcement& announcement, const Provenance& provenance);
   void insert_body(const AnnouncementClearance& clearance, const Provenance& provenance);
-  void replace_announcement(AnnouncementId id, Fingerprint fingerprint,
+  void insert_body(const ShowPart& part, const Provenance& provenance);
+  void replace_announcement(AnnouncementId id, const Provenance& provenance,
                             std::optional<Announcement> announcement);
   /// Forgets the site times and the feed ends that no stream depends on.
   void evict_unused_records();
@@ -263,6 +267,7 @@ class RecordIndex {
   std::map<Fingerprint, Fingerprint> restorations_;
   RevocationTable revocations_;
   AnnouncementTable announcements_;
+  ShowTable show_table_;
   SiteTimeHistory site_times_;
   std::map<StreamId, std::vector<FeedEndEntry>> feed_ends_;
   /// The streams of all erasure orders.

@@ -21,6 +21,10 @@ bool is_feed_start(const Buffer& packet) {
   return stream && stream->revision == 0 && stream->kind == StreamKind::live;
 }
 
+bool is_show_part(const Buffer& packet) {
+  return std::holds_alternative<ShowPart>(decode_record(packet)->body);
+}
+
 /// A dense mesh has many paths to each node; a chain has only repetition.
 unsigned choose_broadcast_count(std::size_t neighbor_count) {
   return std::clamp<std::size_t>(16 / std::max<std::size_t>(neighbor_count, 1), 3, 8);
@@ -54,6 +58,7 @@ void RecordPusher::push_records(const Bundle& records, std::optional<Neighbor> s
     queued.remaining_count = choose_broadcast_count(context_.neighbors.list_neighbors().size()) /
                              (queued.is_bulk && source ? 2 : 1);
     if (!queued.is_bulk) repeater_.add_record(record, source, queued.remaining_count / 2);
+    queued.is_for_phones &= !is_show_part(record.packet);
     if (queued.is_for_phones && is_feed_start(record.packet)) {
       if (new_versions_.size() == kMaxRepeatedVersionCount) new_versions_.pop_front();
       new_versions_.push_back({.record = record, .remaining_count = kVersionRepeatCount});

@@ -87,7 +87,8 @@ RecordStore::RecordStore(Environment& environment, TrustStore& trust, NodeRole r
       index_(environment.scheduler, trust, ages_, tombstones_,
              {std::bind_front(&RecordStore::on_status_changed, this),
               std::bind_front(&RecordStore::on_record_dropped, this),
-              [this] { listeners_.on_announcements_changed(); }},
+              [this] { listeners_.on_announcements_changed(); },
+              [this] { listeners_.on_show_changed(); }},
              role) {
   load_index();
 }

@@ -18,6 +18,7 @@ class RecordStore {
     std::vector<std::function<void(StreamId)>> on_removal;
     std::vector<std::function<void(StreamId)>> on_custody_change;
     std::function<void()> on_announcements_changed = [] {};
+    std::function<void()> on_show_changed = [] {};
     std::vector<std::function<void()>> on_age_corrected;
     /// A record was found corrupt on the disk and has been forgotten.
     std::function<void()> on_record_lost = [] {};

@@ -4,6 +4,8 @@
 
 #include "content/naming.hpp"
 #include "content/stream_record.hpp"
+#include "directory/crew_scope.hpp"
+#include "directory/replay_offer.hpp"
 #include "security/signed_data.hpp"
 
 namespace ridgecast {
@@ -22,6 +24,8 @@ constexpr std::string_view kCutoffKeyword = "cutoff";
 constexpr std::string_view kErasureKeyword = "erasure";
 constexpr std::string_view kAnnouncementKeyword = "announcement";
 constexpr std::string_view kClearanceKeyword = "clearance";
+/// In the order of ShowKind.
+constexpr std::array<std::string_view, 4> kShowKeywords{"offer", "lineup", "logo", "screen"};
 
 /// The entry of a revocation's list that holds Revocation::prerequisite_count. It matches no
 /// record, so the key stays revoked after a rollback to a release that does not know it.
@@ -113,6 +117,30 @@ ErasureOrder read_erasure_order(StreamId first_stream, ByteReader& content) {
   return order;
 }
 
+ShowPart read_show_part(ShowKind kind, const ndn::Name& subject, std::uint64_t sequence,
+                        ByteReader& content) {
+  ShowPart part{kind, subject, sequence, content.read_integer<std::uint8_t>(),
+                content.read_integer<std::uint8_t>()};
+  const ByteSpan bytes = content.read_bytes(content.get_remaining().size());
+  part.content.assign(bytes.begin(), bytes.end());
+  if (part.index >= part.count || part.count > kMaxShowPartCount) content.invalidate();
+  return part;
+}
+
+/// `signer` is the site key, or has a CrewScope other than `replays`.
+ndn::Name get_site_prefix(const Certificate& signer) { return get_content_name(signer.prefix); }
+
+bool can_sign_show_part(const ShowPart& part, const Certificate& signer) {
+  if (part.kind == ShowKind::offer) {
+    const auto offer = decode_offer(part.content);
+    return part.count == 1 && offer && signer.can_publish(offer->replay);
+  }
+  const auto scope = get_crew_scope(signer);
+  if (signer.role == KeyRole::site || scope == CrewScope::director) return true;
+  return part.kind == ShowKind::screen && scope == CrewScope::screen &&
+         part.subject == make_screen_subject(get_site_prefix(signer), signer.public_key.get_id());
+}
+
 std::optional<DecodedRecord::Body> read_body(const ndn::Name& name, ByteReader& content) {
   const ndn::Name subject = get_content_name(name);
   if (subject.empty() || name.size() != subject.size() + 2) return std::nullopt;
@@ -136,6 +164,11 @@ std::optional<DecodedRecord::Body> read_body(const ndn::Name& name, ByteReader& 
                         content.read_integer<std::uint32_t>()};
   }
   if (has_keyword(kTimeKeyword)) return read_time_setting(SiteTime(*number), content);
+  if (const auto* keyword = std::ranges::find_if(kShowKeywords, has_keyword);
+      keyword != kShowKeywords.end()) {
+    return read_show_part(static_cast<ShowKind>(keyword - kShowKeywords.begin()), subject, *number,
+                          content);
+  }
   if (*number > UINT32_MAX) return std::nullopt;
   const auto id = static_cast<AnnouncementId>(*number);
   if (has_keyword(kAnnouncementKeyword)) return read_announcement(id, content);
@@ -174,6 +207,26 @@ Result<Buffer> sign_withdrawal(const Withdrawal& withdrawal, const Identity& sig
   ndn::Name name = withdrawal.name;
   name.append_text(kWithdrawalKeyword, type::kKeyword);
   return sign_record(name.append_number(type::kVersion, withdrawal.version), content, signer);
+}
+
+Result<std::vector<Buffer>> sign_withdrawals(const ndn::Name& name,
+                                             std::span<const std::uint64_t> versions,
+                                             bool covers_continuations, const Identity& signer,
+                                             Random& random) {
+  // Keeps a record within one frame. Lower versions go first, so that none becomes the latest.
+  constexpr std::size_t kMaxVersionsPerRecord = 48;
+  std::vector<Buffer> records;
+  while (!versions.empty()) {
+    const auto part = versions.first(std::min(versions.size(), kMaxVersionsPerRecord));
+    const auto record =
+        sign_withdrawal({name, part.back(), std::vector(part.begin(), part.end() - 1),
+                         /*is_reversible=*/true, random.draw_bits(), covers_continuations},
+                        signer);
+    if (!record) return tl::unexpected(record.error());
+    records.push_back(*record);
+    versions = versions.subspan(part.size());
+  }
+  return records;
 }
 
 Result<Buffer> sign_restoration(const Restoration& restoration, const Identity& site) {
@@ -257,16 +310,43 @@ Result<Buffer> sign_feed_progress(const FeedProgress& progress, const Identity& 
                      content, pole);
 }
 
-Result<Buffer> sign_announcement(const Announcement& announcement, const Identity& site) {
-  return sign_record(make_numbered_name(site.certificate->prefix, kAnnouncementKeyword,
+Result<Buffer> sign_announcement(const Announcement& announcement, const Identity& signer) {
+  return sign_record(make_numbered_name(get_site_prefix(*signer.certificate), kAnnouncementKeyword,
                                         static_cast<std::uint32_t>(announcement.id)),
-                     encode_announcement(announcement), site);
+                     encode_announcement(announcement), signer);
 }
 
-Result<Buffer> sign_clearance(const AnnouncementClearance& clearance, const Identity& site) {
-  return sign_record(make_numbered_name(site.certificate->prefix, kClearanceKeyword,
+Result<Buffer> sign_clearance(const AnnouncementClearance& clearance, const Identity& signer) {
+  return sign_record(make_numbered_name(get_site_prefix(*signer.certificate), kClearanceKeyword,
                                         static_cast<std::uint32_t>(clearance.id)),
-                     {}, site);
+                     {}, signer);
+}
+
+Result<std::vector<Buffer>> sign_show_document(ShowKind kind, const ndn::Name& subject,
+                                               std::uint64_t sequence, ByteSpan content,
+                                               const Identity& signer) {
+  const std::string_view keyword = kShowKeywords[static_cast<std::size_t>(kind)];
+  if (content.size() > kMaxShowPartCount * kMaxShowPartSize) {
+    return make_error(ErrorCode::invalid_input,
+                      fmt::format("the {} takes {} bytes; the limit is {}", keyword, content.size(),
+                                  kMaxShowPartCount * kMaxShowPartSize));
+  }
+  const std::size_t count =
+      std::max<std::size_t>((content.size() + kMaxShowPartSize - 1) / kMaxShowPartSize, 1);
+  std::vector<Buffer> records;
+  for (std::size_t index = 0; index < count; ++index) {
+    Bytes part{static_cast<std::uint8_t>(index), static_cast<std::uint8_t>(count)};
+    const ByteSpan rest = content.subspan(index * kMaxShowPartSize);
+    ByteWriter(part).write_bytes(rest.first(std::min(rest.size(), kMaxShowPartSize)));
+    const auto record = sign_record(make_numbered_name(subject, keyword, sequence), part, signer);
+    if (!record) return tl::unexpected(record.error());
+    records.push_back(*record);
+  }
+  return records;
+}
+
+ndn::Name make_screen_subject(ndn::Name site_prefix, NodeId screen) {
+  return site_prefix.append_text(fmt::format("{:016x}", static_cast<std::uint64_t>(screen)));
 }
 
 std::optional<DecodedRecord> decode_record(const Buffer& packet) {
@@ -304,10 +384,20 @@ Result<> check_authority(const DecodedRecord& record, const Certificate& signer)
     if (signer.role == KeyRole::pole) return {};
     return refuse("report the stored segments of " + progress->name.to_uri());
   }
+  if (const auto* part = std::get_if<ShowPart>(&record.body)) {
+    if (can_sign_show_part(*part, signer)) return {};
+    return refuse(fmt::format("sign this {} record of {}",
+                              kShowKeywords[static_cast<std::size_t>(part->kind)],
+                              part->subject.to_uri()));
+  }
+  const auto* announcement = std::get_if<Announcement>(&record.body);
+  if (announcement || std::holds_alternative<AnnouncementClearance>(record.body)) {
+    if (signer.role != KeyRole::site && get_crew_scope(signer) != CrewScope::safety)
+      return refuse("sign safety announcements");
+    return announcement ? validate_announcement(*announcement) : Result<>();
+  }
   if (signer.role != KeyRole::site)
-    return refuse("revoke keys or set the site time or restore video or sign safety announcements");
-  if (const auto* announcement = std::get_if<Announcement>(&record.body))
-    return validate_announcement(*announcement);
+    return refuse("revoke keys or set the site time or restore video");
   const auto* revocation = std::get_if<Revocation>(&record.body);
   if (revocation && revocation->key_id == record.signer) return refuse("revoke itself");
   const auto* setting = std::get_if<TimeSetting>(&record.body);

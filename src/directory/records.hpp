@@ -5,6 +5,7 @@
 #include "content/stream.hpp"
 #include "directory/announcement.hpp"
 #include "directory/fingerprint_set.hpp"
+#include "directory/show_document.hpp"
 
 // The directory's signed records, each an NDN Data packet. docs/directory.md gives their encoding.
 namespace ridgecast {
@@ -133,7 +134,7 @@ struct FeedProgress {
 struct DecodedRecord {
   using Body = std::variant<StreamDescription, Withdrawal, Restoration, Revocation, TimeSetting,
                             FeedEnd, FeedProgress, RevocationCutoff, ErasureOrder, Announcement,
-                            AnnouncementClearance>;
+                            AnnouncementClearance, ShowPart>;
   Body body;
   NodeId signer{};
 
@@ -143,6 +144,11 @@ struct DecodedRecord {
 
 /// `signer` is the site key, or a publisher's key whose prefix covers `withdrawal.name`.
 Result<Buffer> sign_withdrawal(const Withdrawal& withdrawal, const Identity& signer);
+/// Signs reversible withdrawals of `versions`, which is in ascending order, to publish in turn.
+Result<std::vector<Buffer>> sign_withdrawals(const ndn::Name& name,
+                                             std::span<const std::uint64_t> versions,
+                                             bool covers_continuations, const Identity& signer,
+                                             Random& random);
 Result<Buffer> sign_restoration(const Restoration& restoration, const Identity& site);
 Result<Buffer> sign_revocation(const Revocation& revocation, const Identity& site);
 Result<Buffer> sign_revocation_cutoff(const RevocationCutoff& cutoff, const Identity& site);
@@ -151,8 +157,15 @@ Result<Buffer> sign_site_time(const TimeSetting& setting, const Identity& site);
 /// Unless `feed_end.is_from_origin` is true, the prefix of `signer` must cover `feed_end.name`.
 Result<Buffer> sign_feed_end(const FeedEnd& feed_end, const Identity& signer);
 Result<Buffer> sign_feed_progress(const FeedProgress& progress, const Identity& pole);
-Result<Buffer> sign_announcement(const Announcement& announcement, const Identity& site);
-Result<Buffer> sign_clearance(const AnnouncementClearance& clearance, const Identity& site);
+/// For these two, `signer` is the site key or has CrewScope::safety.
+Result<Buffer> sign_announcement(const Announcement& announcement, const Identity& signer);
+Result<Buffer> sign_clearance(const AnnouncementClearance& clearance, const Identity& signer);
+/// Returns one record for each part of `content`.
+Result<std::vector<Buffer>> sign_show_document(ShowKind kind, const ndn::Name& subject,
+                                               std::uint64_t sequence, ByteSpan content,
+                                               const Identity& signer);
+/// Returns the subject of the ShowKind::screen documents of the screen whose key is `screen`.
+ndn::Name make_screen_subject(ndn::Name site_prefix, NodeId screen);
 
 /// Decodes a record of any kind without checking its signature.
 std::optional<DecodedRecord> decode_record(const Buffer& packet);

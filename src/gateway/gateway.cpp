@@ -1,6 +1,7 @@
 #include "gateway/gateway.hpp"
 
 #include "control/json.hpp"
+#include "gateway/crew_socket.hpp"
 #include "gateway/fault_relay.hpp"
 #include "gateway/http/tls_certificates.hpp"
 #include "gateway/metrics.hpp"
@@ -131,6 +132,7 @@ void Gateway::route_request(http::Exchange& exchange) {
         exchange, pages_, media_files_, node_.get_transport().get_phone_copies(), std::move(client),
         hash_client_address(exchange.get_request()), node_.get_cell() != nullptr);
   }
+  if (path == "/api/crew") return open_crew_socket(exchange, node_, playout_);
   if (path == "/ndn") return open_ndn_face(exchange);
   serve_page(exchange);
 }
@@ -138,7 +140,7 @@ void Gateway::route_request(http::Exchange& exchange) {
 void Gateway::serve_page(http::Exchange& exchange) {
   const http::Request& request = exchange.get_request();
   std::optional<http::Response> response = answer_connectivity_probe(request);
-  if (!response) response = guard_operator_page(request, !config_.tls_certificates.empty());
+  if (!response) response = guard_staff_page(request, !config_.tls_certificates.empty());
   if (!response) response = redirect_to_player(request, config_.player_url);
   if (response) return exchange.send_response(std::move(*response));
   static_files_.serve_path(exchange, request.path);

@@ -6,21 +6,21 @@
 #include "gateway/responses.hpp"
 
 namespace ridgecast::gateway {
-namespace {
 
 bool is_confidential(const http::Request& request) {
   return request.is_encrypted || request.is_from_loopback;
 }
 
-}  // namespace
-
-std::optional<http::Response> guard_operator_page(const http::Request& request, bool has_tls) {
-  if (!request.path.starts_with("/operator") || is_confidential(request)) return std::nullopt;
-  if (has_tls) return create_redirect("https://" + request.host + "/operator");
+std::optional<http::Response> guard_staff_page(const http::Request& request, bool has_tls) {
+  constexpr std::array<std::string_view, 3> kStaffPages{"/operator", "/crew", "/screen"};
+  const auto* page = std::ranges::find_if(
+      kStaffPages, [&](std::string_view path) { return request.path.starts_with(path); });
+  if (page == kStaffPages.end() || is_confidential(request)) return std::nullopt;
+  if (has_tls) return create_redirect("https://" + request.host + std::string(*page));
   return http::Response{
       .status = 403,
       .content_type = "text/plain",
-      .body = http::create_body("The operator's map needs HTTPS, and this pole has no certificate. "
+      .body = http::create_body("This page needs HTTPS, and this pole has no certificate. "
                                 "Run 'ridgecast provision' again and copy the pole's files.\n")};
 }
 

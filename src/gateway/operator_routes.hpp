@@ -5,9 +5,13 @@
 
 namespace ridgecast::gateway {
 
-/// Returns the response that replaces the operator's page if `request` asks for that page over a
-/// connection that others can read: a redirect to HTTPS if `has_tls`, and otherwise a refusal.
-std::optional<http::Response> guard_operator_page(const http::Request& request, bool has_tls);
+/// Returns true if no other host can read `request`.
+bool is_confidential(const http::Request& request);
+
+/// Returns the response that replaces a page of the operator or the crew if `request` asks for it
+/// over a connection that others can read: a redirect to HTTPS if `has_tls`, and otherwise a
+/// refusal.
+std::optional<http::Response> guard_staff_page(const http::Request& request, bool has_tls);
 
 /// A proxy on this host makes every client a loopback one, so no address replaces the token.
 /// Checks that `request` came over TLS or loopback, and that its bearer token has the SHA-256

@@ -52,6 +52,14 @@ class NodeProducer final : public Producer {
     return std::make_unique<PublicationHandle>(*this, writer);
   }
 
+  Result<std::unique_ptr<Publication>> publish_signed_cut(const StreamPtr& cut) override {
+    const auto writer =
+        register_writer({.description = *cut, .publisher = {.certificate = cut->publisher}});
+    writer->commit_signed_cut(cut);
+    if (const auto error = writer->get_status().error) return tl::unexpected(*error);
+    return std::make_unique<PublicationHandle>(*this, writer);
+  }
+
   Result<std::unique_ptr<Publication>> finish_interrupted_feed(const StreamDescription& description,
                                                                const Identity& publisher,
                                                                SegmentNumber acknowledged_count,

@@ -92,6 +92,9 @@ class Producer {
  public:
   virtual ~Producer() = default;
   virtual Result<std::unique_ptr<Publication>> start_publication(PublishRequest request) = 0;
+  /// Publishes a cut whose key this node does not have, and hands it over as any other. The origin
+  /// of `cut` is this node, and its source is no cut.
+  virtual Result<std::unique_ptr<Publication>> publish_signed_cut(const StreamPtr& cut) = 0;
   /// Finishes a version of a feed for a client that lost its connection while it wrote it, even if
   /// this node has lost the version. `description` is the last that the client saw, with the
   /// `segment_count` and `duration` of what it sent; a length that is already signed takes

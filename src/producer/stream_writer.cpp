@@ -63,6 +63,13 @@ void StreamWriter::reopen_feed(const StreamPtr& stream, SegmentNumber acknowledg
   commit_stream();
 }
 
+void StreamWriter::commit_signed_cut(const StreamPtr& cut) {
+  if (!fail_on_error(resolve_cut())) return;
+  stream_ = cut;
+  is_finished_ = true;
+  commit_stream();
+}
+
 void StreamWriter::finish_interrupted_feed(const StreamDescription& description) {
   if (!is_open_feed()) return;
   extend_feed(*description.segment_count);

@@ -17,6 +17,8 @@ class StreamWriter : public std::enable_shared_from_this<StreamWriter> {
   /// whether that writer published `stream` as its final revision.
   void reopen_feed(const StreamPtr& stream, SegmentNumber acknowledged_count,
                    bool is_length_signed);
+  /// Replaces open_stream() and finish_stream(). See Producer::publish_signed_cut().
+  void commit_signed_cut(const StreamPtr& cut);
   Result<> append_segment(std::vector<Bytes> payloads, SegmentNumber backlog_count);
   /// See Publication::resend_segment().
   Result<> resend_segment(SegmentKey key, std::span<const Bytes> payloads);

@@ -19,5 +19,11 @@ const LAUNCH_OPTIONS = {
 export function launchBrowser(name = "chromium") {
   const { command, ...options } = LAUNCH_OPTIONS[name];
   const executablePath = execFileSync("which", [command], { encoding: "utf8" }).trim();
-  return puppeteer.launch({ ...options, executablePath, timeout: 120_000 });
+  // A test pole has a self-signed certificate.
+  return puppeteer.launch({
+    ...options,
+    executablePath,
+    acceptInsecureCerts: true,
+    timeout: 120_000,
+  });
 }

@@ -10,6 +10,7 @@ try {
   page.setDefaultTimeout(60_000);
   const pageErrors = [];
   page.on("pageerror", (error) => pageErrors.push(`uncaught in the page: ${error.message}`));
+  page.on("dialog", (dialog) => dialog.accept());
   for await (const line of createInterface({ input: process.stdin })) {
     const [path, ...parameters] = JSON.parse(line);
     const [method, member] = path.split(".").reverse();

@@ -8,21 +8,28 @@ namespace ridgecast::gateway {
 
 AnnouncingLink::AnnouncingLink(PageLink& link, Scheduler& scheduler, ResponseQueue* queue)
     : link_(link), scheduler_(scheduler), queue_(queue), priority_timer_(scheduler, [this] {
-        if (pending_message_) add_queue_entry(/*is_urgent=*/true);
+        if (has_pending_message()) add_queue_entry(/*is_urgent=*/true);
       }) {}
 
 void AnnouncingLink::queue_announcements(std::shared_ptr<const std::string> message,
                                          Duration max_delay) {
-  if (std::exchange(pending_message_, std::move(message))) return;
+  if (std::exchange(pending_message_, std::move(message)) || pending_offer_) return;
+  schedule_flush(max_delay);
+}
+
+void AnnouncingLink::queue_offer(std::shared_ptr<const std::string> message, Duration max_delay) {
+  if (std::exchange(pending_offer_, std::move(message)) || pending_message_) return;
+  schedule_flush(max_delay);
+}
+
+void AnnouncingLink::schedule_flush(Duration max_delay) {
   if (queue_ == nullptr) return flush_announcements();
   priority_timer_.start_after(max_delay);
   add_queue_entry(/*is_urgent=*/false);
 }
 
 void AnnouncingLink::add_queue_entry(bool is_urgent) {
-  const auto write_message = [this](AccessCategory) {
-    link_.send_announcements(*std::exchange(pending_message_, nullptr));
-  };
+  const auto write_message = [this](AccessCategory) { write_pending_messages(); };
   // A segment in flight on this connection already counts in the window.
   const auto get_outstanding_bytes = [this] {
     return std::min<std::size_t>(link_.get_outstanding_bytes(), 1);
@@ -34,9 +41,14 @@ void AnnouncingLink::add_queue_entry(bool is_urgent) {
 }
 
 void AnnouncingLink::flush_announcements() {
-  if (!pending_message_) return;
+  if (!has_pending_message()) return;
   queue_entry_.reset();
-  link_.send_announcements(*std::exchange(pending_message_, nullptr));
+  write_pending_messages();
+}
+
+void AnnouncingLink::write_pending_messages() {
+  if (pending_message_) link_.send_announcements(*std::exchange(pending_message_, nullptr));
+  if (pending_offer_) link_.send_text(*std::exchange(pending_offer_, nullptr));
 }
 
 void AnnouncingLink::send_text(const std::string& text) {

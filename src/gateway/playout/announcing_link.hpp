@@ -15,7 +15,9 @@ class AnnouncingLink final : public PageLink {
   /// Replaces the pending `announcements` message. Unless another message takes it along, it is
   /// sent as soon as the radio is idle, and after `max_delay` without waiting for segments.
   void queue_announcements(std::shared_ptr<const std::string> message, Duration max_delay);
-  /// Sends the pending message, if any.
+  /// The same for an `offer` message, which follows any pending `announcements` message.
+  void queue_offer(std::shared_ptr<const std::string> message, Duration max_delay);
+  /// Sends the pending messages, if any.
   void flush_announcements();
 
   void send_text(const std::string& text) override;
@@ -29,6 +31,9 @@ class AnnouncingLink final : public PageLink {
   void abort_connection() override { link_.abort_connection(); }
 
  private:
+  bool has_pending_message() const { return pending_message_ || pending_offer_; }
+  void schedule_flush(Duration max_delay);
+  void write_pending_messages();
   /// Replaces `queue_entry_` with an urgent message, or with one that waits for an idle radio.
   void add_queue_entry(bool is_urgent);
 
@@ -36,6 +41,7 @@ class AnnouncingLink final : public PageLink {
   Scheduler& scheduler_;
   ResponseQueue* queue_;
   std::shared_ptr<const std::string> pending_message_;
+  std::shared_ptr<const std::string> pending_offer_;
   OperationHandle queue_entry_;
   Timer priority_timer_;
 };

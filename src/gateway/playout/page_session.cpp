@@ -1,5 +1,6 @@
 #include "gateway/playout/page_session.hpp"
 
+#include "content/naming.hpp"
 #include "control/json.hpp"
 #include "gateway/playout/tuning.hpp"
 
@@ -59,6 +60,10 @@ void PageSession::on_text(std::string_view text) {
   const bool was_watching = pusher_.has_value();
   const bool was_inactive = !pusher_ || pusher_->is_inactive();
   update_subscription(*message);
+  if (message->subscription) {
+    watched_name_ = get_content_name(message->subscription->name);
+    update_offer();
+  }
   const bool is_inactive = !pusher_ || pusher_->is_inactive();
   const bool is_plain_ping = is_inactive && was_inactive && !message->subscription &&
                              !message->catalog_tag && was_watching == pusher_.has_value();
@@ -103,6 +108,15 @@ void PageSession::send_announcements(const std::shared_ptr<const std::string>& m
   if (!pusher_ || pusher_->is_inactive())
     max_delay = service_.context_.environment.random.draw_duration(0s, max_delay);
   link_.queue_announcements(message, max_delay);
+}
+
+void PageSession::update_offer() {
+  const auto offer = pusher_ ? service_.offers_.request_offer(watched_name_) : nullptr;
+  // A page shows an offer only with its feed, so it keeps it while it plays the replay.
+  if (offer == sent_offer_ || (!offer && offered_feed_ != watched_name_)) return;
+  sent_offer_ = offer;
+  offered_feed_ = watched_name_;
+  link_.queue_offer(offer ? offer : OfferFeed::get_end_message(), kTuning.max_announcement_wait);
 }
 
 bool PageSession::send_catalog() {

@@ -3,6 +3,7 @@
 #include "base/waiter_list.hpp"
 #include "gateway/playout/announcing_link.hpp"
 #include "gateway/playout/catalog_feed.hpp"
+#include "gateway/playout/offer_feed.hpp"
 #include "gateway/playout/segment_pusher.hpp"
 #include "gateway/playout/session_tracker.hpp"
 #include "node/node.hpp"
@@ -28,6 +29,8 @@ class PageSession : public WaiterHook {
   void update_subscription(const PageMessage& message);
   void send_pong();
   void send_announcements(const std::shared_ptr<const std::string>& message);
+  /// Sends the offer of the watched feed, or the end of the offer that the page has.
+  void update_offer();
   /// Returns true if it has sent a catalogue that the page lacked.
   bool send_catalog();
   /// A page that plays smoothly sends no message that the catalogue could answer.
@@ -48,6 +51,10 @@ class PageSession : public WaiterHook {
   TimePoint catalog_checked_at_ = TimePoint::min();
   std::optional<SegmentPusher> pusher_;
   SessionTracker tracker_;
+  /// Of the latest subscription, without a version.
+  ndn::Name watched_name_;
+  std::shared_ptr<const std::string> sent_offer_;
+  ndn::Name offered_feed_;
 };
 
 /// Serves all the open pages of one node.
@@ -69,6 +76,9 @@ class PageService {
   CatalogFeed catalog_;
   WaiterList<PageSession> sessions_;
   Timer check_timer_;
+  OfferFeed offers_{node_, [this] {
+                      for (PageSession& session : sessions_) session.update_offer();
+                    }};
 };
 
 }  // namespace ridgecast::gateway

@@ -4,6 +4,7 @@ import { MseSink } from "../playback/mse_sink";
 import { drawNativePicture } from "../playback/picture_decoder";
 import { demuxFragment } from "../playback/wasm/mp4_demuxer";
 import { drawImage, WasmDecoder } from "../playback/wasm/wasm_decoder";
+import "./thumbnail.css";
 
 const LIVE_REFRESH_MS = 60_000;
 const MIN_RETRY_DELAY_MS = 5000;
@@ -21,7 +22,7 @@ function canDecodeThumbnails(): boolean {
 }
 
 /** A pole has no decoder, so a thumbnail is one VP9 key frame. */
-async function drawThumbnail(canvas: HTMLCanvasElement, file: ArrayBuffer): Promise<void> {
+export async function drawThumbnail(canvas: HTMLCanvasElement, file: ArrayBuffer): Promise<void> {
   try {
     await drawNativePicture(canvas, file, "picture").catch(async () => {
       wasmDecoder ??= new WasmDecoder();

@@ -29,6 +29,16 @@ export interface Announcement {
   text: string;
 }
 
+export interface Offer {
+  id: string;
+  feed: string;
+  name: string;
+  title: string;
+  duration: number;
+  /** A data URL. */
+  picture?: string;
+}
+
 export interface StreamMessage {
   type: "stream";
   request: number;
@@ -69,4 +79,5 @@ export type PoleMessage =
   | PlaybackMessage
   | CatalogMessage
   | { type: "announcements"; announcements: Announcement[] }
+  | { type: "offer"; offer?: Offer }
   | { type: "pong" | "receipt" };

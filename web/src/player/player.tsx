@@ -1,4 +1,5 @@
-import { useLayoutEffect, useRef } from "preact/hooks";
+import type { ComponentChildren } from "preact";
+import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
 import { getChannel } from "../channel/channel";
 import { formatTitle } from "../common/format";
 import { useObservable } from "../common/observable";
@@ -7,12 +8,15 @@ import { Announcements } from "./announcements";
 import { Controls } from "./controls";
 import { LayerMeter } from "./layer_meter";
 import { Overlay } from "./overlay";
+import { ReplayPrompt } from "./replay_prompt";
 import { useFullscreen } from "./use_fullscreen";
 import { useSession, type Playback } from "./use_session";
 import { useWakeLock } from "./use_wake_lock";
 import "./player.css";
 
 const ACTIVE_PHASES = ["loading", "playing", "outage", "refused", "congested"];
+/** An offered replay in one of these gives way to the live feed. */
+const FINAL_PHASES = ["ended", "withdrawn", "not_found", "undecodable"];
 
 function Caption({ status, name }: Playback & { name: string }) {
   const catalog = useObservable(getChannel().catalog);
@@ -36,28 +40,48 @@ function Caption({ status, name }: Playback & { name: string }) {
   );
 }
 
-export function Player({ name }: { name: string }) {
-  const playback = useSession(name);
+/** The picture with its messages and controls. `children` lie over the picture. */
+export function Viewport(props: { playback?: Playback; children?: ComponentChildren }) {
+  const { playback, children } = props;
   const viewport = useRef<HTMLDivElement>(null);
   const surface = useRef<HTMLDivElement>(null);
   const element = playback?.status.element;
   useLayoutEffect(() => element && surface.current?.replaceChildren(element), [element]);
 
   const { isExpanded, toggleFullscreen } = useFullscreen(viewport, element);
-  const phase = playback?.status.phase ?? "loading";
   // The browser releases the lock of a hidden page.
-  useWakeLock(ACTIVE_PHASES.includes(phase) && !document.hidden);
+  useWakeLock(ACTIVE_PHASES.includes(playback?.status.phase ?? "loading") && !document.hidden);
+  return (
+    <div class={isExpanded ? "viewport expanded" : "viewport"} ref={viewport}>
+      <div class="surface" ref={surface} />
+      <div class="notices">
+        <Announcements />
+        <Overlay playback={playback} />
+        {children}
+      </div>
+      {playback && <Controls {...playback} onToggleFullscreen={toggleFullscreen} />}
+    </div>
+  );
+}
+
+export function Player({ name }: { name: string }) {
+  const [replayName, setReplayName] = useState<string>();
+  const playback = useSession(replayName ?? name);
+  const phase = playback?.status.phase ?? "loading";
+  useEffect(() => {
+    if (FINAL_PHASES.includes(phase)) setReplayName(undefined);
+  }, [phase]);
   return (
     <section class="player" data-phase={phase}>
-      <div class={isExpanded ? "viewport expanded" : "viewport"} ref={viewport}>
-        <div class="surface" ref={surface} />
-        <div class="notices">
-          <Announcements />
-          <Overlay playback={playback} />
-        </div>
-        {playback && <Controls {...playback} onToggleFullscreen={toggleFullscreen} />}
-      </div>
-      <div class="caption">{playback && <Caption {...playback} name={name} />}</div>
+      <Viewport playback={playback}>
+        <ReplayPrompt feed={name} isHidden={!!replayName} onAccept={setReplayName} />
+        {replayName && (
+          <button class="button primary back-to-live" onClick={() => setReplayName(undefined)}>
+            Replay · Back to live
+          </button>
+        )}
+      </Viewport>
+      <div class="caption">{playback && <Caption {...playback} name={replayName ?? name} />}</div>
     </section>
   );
 }

@@ -1,0 +1,30 @@
+# Tablets sign, and poles only draft
+
+The crew had only a shell. A tablet has no node and no NDN library, and no pole may hold a key that can publish.
+
+| design | outcome |
+| --- | --- |
+| a bearer token, and a publishing key on a pole or on one crew computer | a stolen pole could publish, or one computer would be a controller. Not built |
+| the page encodes NDN records itself | a second encoder of every record. The pole serves the page, so it would protect against nothing. Not built |
+| two HTTP requests, "prepare" and "commit", with a ticket | needs tables of nonces and tickets with caps and expiry, and bodies over the gateway's 1 kB. Not built |
+| **one WebSocket for each request** | the challenge and the draft live in the connection, so there is no table and nothing to replay. The pole encodes the record with the existing `sign_*` functions and a temporary key, and the tablet replaces the signature |
+
+Credentials are publishers' certificates. A new role would not decode in the released version, whose poles may read these certificates from their disks after a rollback. A keyword in the prefix covers no content name in either version.
+
+## The moment of the tap
+
+A camera fed raw frames in real time and flashed for 0.1 s just before each tap; three poles on loopback, five cuts each.
+
+| cut | flash included | seconds from the flash to the cut's end | tap to publication |
+| --- | --- | --- | --- |
+| the desk's request | 5 of 5 | 2.1 to 2.7 | 2.5 to 3.0 s |
+| `cut --last 4` | 5 of 5 | 1.7 to 2.3 | 2.7 to 3.7 s, with custody |
+
+The live position counts from a segment's publication, so it lacks the encoder's delay; hence the margin of 1 s. The desk lengthens the cut by it. `cut --last` shifts the range instead, because scripts rely on its length.
+
+## The offer's picture
+
+A thumbnail is 9 kB and one more connection for each phone, at the moment when all of them want it. The tablet therefore scales the first frame to a WebP or JPEG file of at most 2,200 bytes, which travels in the
+record and in the prompt. On the same three idle poles, the prompt was in Chromium's page 0.08 to 0.12 s after the offer's request began (five offers, without a picture). It has not been measured on a full radio, where it can wait 2.2 s.
+
+Offers are keyed by feed, not by replay, so that a pole keeps one picture for each stage and signer, and not one for each replay of the festival.

@@ -1,0 +1,33 @@
+#include "gateway/crew_call.hpp"
+
+#include "directory/records.hpp"
+
+namespace ridgecast::gateway {
+
+void CrewCall::publish_drafts(std::vector<Buffer> drafts, const Json& result) {
+  if (drafts.empty()) {
+    return hold_operation(node.get_directory().sync_records([this, result](const Result<>& synced) {
+      run_step([&] {
+        get_or_throw(synced);
+        send_result(result);
+      });
+    }));
+  }
+  const Buffer draft = drafts.front();
+  drafts.erase(drafts.begin());
+  request_signature(draft, [this, drafts, result](const Buffer& record) {
+    get_or_throw(node.get_directory().publish_record(record, certificate->packet));
+    publish_drafts(drafts, result);
+  });
+}
+
+void CrewCall::publish_document(ShowKind kind, const ndn::Name& subject, ByteSpan content,
+                                const Json& result) {
+  const std::uint64_t sequence = choose_show_sequence(
+      node.get_directory().list_show_documents(kind), subject, get_device_time());
+  publish_drafts(
+      get_or_throw(sign_show_document(kind, subject, sequence, content, get_draft_identity())),
+      result);
+}
+
+}  // namespace ridgecast::gateway
