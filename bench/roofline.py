@@ -40,6 +40,12 @@ def list_flow_constraints(load: SiteLoad) -> list[Constraint]:
     for flow, source in (load.parents | sources | broadcasts).items():
         if flow != source:
             constraints.append(({flow: 1, source: -1}, 0))
+    if load.capture_ratio > 0:
+        constraints += [
+            ({flow: 1, parent._replace(kind="shared"): -1}, 0)
+            for flow, parent in load.parents.items()
+            if flow != parent
+        ]
     for pole, limit in load.broadcast_limits.items():
         if limit < math.inf:
             constraints.append(({flow: 1 for flow in broadcasts if flow.node == pole}, limit))
@@ -61,7 +67,10 @@ def solve_rates(load: SiteLoad, model: str, max_kbps: float) -> float:
 
 def compute_rooflines(site: Site, models: list[str]) -> list[float]:
     """Returns the viewers' mean rate in kbps for each of `models`."""
-    loads = [SiteLoad(site, snapshot) for snapshot in site.demand["snapshots"][::2]]
+    # Poles do not overhear on a radio that phones share.
+    has_own_radio = site.settings["access_channel_count"] > 0
+    capture_ratio = site.settings["backbone"].get("capture_ratio", 0) if has_own_radio else 0
+    loads = [SiteLoad(site, snapshot, capture_ratio) for snapshot in site.demand["snapshots"][::2]]
     viewer_count = sum(sum(count_viewers(load).values()) for load in loads)
     max_kbps = sum(site.settings["layer_kbps"])
     return [

@@ -23,11 +23,12 @@ MAX_LOSS = 0.999
 
 
 class Flow(NamedTuple):
-    """The rate of `name` that `node` receives, that its viewers play, or that it broadcasts."""
+    """The rate of `name` that `node` receives, that its viewers play, that it broadcasts to them,
+    or that it sends once for all its children."""
 
     name: str
     node: int
-    kind: Literal["received", "played", "broadcast"] = "received"
+    kind: Literal["received", "played", "broadcast", "shared"] = "received"
 
 
 Link = tuple[int, int]  # The sender and the receiver; both are the pole for its access cell.
@@ -100,8 +101,10 @@ LinkSelector = Callable[[Site, Link, list[Link]], list[Link]]
 class SiteLoad:
     """One snapshot of the audience, with the faults that are active then."""
 
-    def __init__(self, site: Site, snapshot: Record) -> None:
+    def __init__(self, site: Site, snapshot: Record, capture_ratio: float = 0) -> None:
+        """`capture_ratio` of each pole's children overhear what it sends to another."""
         self._site = site
+        self.capture_ratio = capture_ratio
         self._faults: list[Record] = [
             {**fault, "targets": set(fault["targets"])}
             for fault in site.plan["faults"]
@@ -177,7 +180,9 @@ class SiteLoad:
     def _build_tree(self, origin: int, poles: set[int]) -> dict[int, int]:
         """Joins `poles` to the tree, nearest first, and returns each node's parent."""
         parents = {origin: origin}
-        while poles - parents.keys():
+        while missing_poles := poles - parents.keys():
+            if self.capture_ratio > 0 and self._add_listeners(parents, missing_poles):
+                continue
             previous = dict(parents)
             queue = deque(parents)
             while queue and (queue[0] in parents or queue[0] not in poles):
@@ -192,6 +197,20 @@ class SiteLoad:
                 parents[node] = previous[node]
                 node = previous[node]
         return parents
+
+    def _add_listeners(self, parents: dict[int, int], poles: set[int]) -> bool:
+        """Attaches those of `poles` that one tree node reaches. Returns false if there are none.
+
+        That node is already a sender if possible, and otherwise the one that reaches the most.
+        """
+        senders = set(parents.values())
+        reached = {node: poles.intersection(self._next_hops[node]) for node in parents}
+        candidates = [node for node in parents if reached[node]]
+        if not candidates:
+            return False
+        sender = max(candidates, key=lambda node: (node in senders, len(reached[node])))
+        parents.update(dict.fromkeys(sorted(reached[sender]), sender))
+        return True
 
     def compute_cell_load(self, flow: Flow) -> Load:
         """All viewers get `flow` by unicast, except that nodes share the part that is broadcast."""
@@ -210,10 +229,16 @@ class SiteLoad:
         """`select_links` returns the links that share `busy_limit` of the time with a link."""
         settings = self._site.settings
         link_loads: dict[Link, Load] = defaultdict(dict)
+        senders: set[Flow] = set()
         for flow, parent in self.parents.items():
-            if flow != parent:
-                link = (parent.node, flow.node)
-                link_loads[link][flow] = self._compute_link_cost(link)
+            if flow == parent:
+                continue
+            link = (parent.node, flow.node)
+            cost = self._compute_link_cost(link)
+            link_loads[link][flow] = cost * (1 - self.capture_ratio)
+            if self.capture_ratio > 0 and parent not in senders:
+                senders.add(parent)
+                link_loads[link][parent._replace(kind="shared")] = cost * self.capture_ratio
         # With one radio, a pole's cell is one more link on the backbone's channel.
         has_one_radio = settings["access_channel_count"] == 0
         cell_loads: dict[Link, Load] = link_loads if has_one_radio else defaultdict(dict)

@@ -52,6 +52,7 @@ Result<Strategy> create_ablated_strategy(std::string_view mechanism_names) {
   bool use_damping = true;
   const std::map<std::string, bool*> flags{{"admission", &options.use_admission},
                                            {"broadcast", &options.use_broadcast},
+                                           {"capture", &options.use_capture},
                                            {"damping", &use_damping},
                                            {"copies", &options.use_nearby_copies},
                                            {"overhearing", &options.use_overhearing},

@@ -1,6 +1,7 @@
 #include "cache/cached_segment.hpp"
 
 #include "content/manifest.hpp"
+#include "link/erasure_code.hpp"
 
 namespace ridgecast {
 namespace {
@@ -51,6 +52,15 @@ Segment CachedSegment::to_segment(unsigned max_layer_count) const {
     layer.insert(layer.end(), blocks_[block].packets.begin(), blocks_[block].packets.end());
   }
   return segment;
+}
+
+unsigned CachedSegment::reserve_repair_symbols(unsigned block, unsigned count,
+                                               std::uint64_t random_bits) {
+  const unsigned packet_count = manifest_->blocks[block].packet_count;
+  std::uint16_t& next = blocks_[block].next_repair_symbol;
+  if (next == 0) next = packet_count + random_bits % (kSymbolCount - packet_count);
+  if (next + count > kSymbolCount) next = packet_count;
+  return std::exchange(next, next + count);
 }
 
 void CachedSegment::insert_packet(unsigned block, unsigned packet, const Buffer& bytes) {

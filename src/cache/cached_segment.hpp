@@ -37,6 +37,10 @@ class CachedSegment {
   /// Returns the complete layers, at most `max_layer_count`.
   Segment to_segment(unsigned max_layer_count) const;
 
+  /// Returns the first of `count` consecutive repair symbols of `block` that this node has not sent
+  /// lately. `random_bits` places the first ones, so that other nodes probably send different ones.
+  unsigned reserve_repair_symbols(unsigned block, unsigned count, std::uint64_t random_bits);
+
   /// How many layers a phone uploaded to this node.
   std::uint8_t uploaded_layer_count = 0;
   /// When the segment was published, on this node's clock; known only for recent live segments.
@@ -52,6 +56,8 @@ class CachedSegment {
     PacketMask missing_mask = 0;
     std::vector<Buffer> packets;
     ByteSpan chunk_digests;
+    /// Zero until a repair symbol has been reserved.
+    std::uint16_t next_repair_symbol = 0;
   };
 
   void insert_packet(unsigned block, unsigned packet, const Buffer& bytes);

@@ -17,8 +17,10 @@ double sum_frame_rates(const Demand& demand, unsigned first_layer, unsigned end_
 
 auto add_layers(auto rates, const Demand& demand, unsigned first_layer, unsigned end_layer,
                 bool is_broadcast) {
-  rates[is_broadcast ? 1 : 0] +=
-      sum_frame_rates(demand, first_layer, end_layer) * get_copy_count(demand, is_broadcast);
+  const double frame_rate = std::inner_product(demand.frame_rates.begin() + first_layer,
+                                               demand.frame_rates.begin() + end_layer,
+                                               demand.copy_shares.begin() + first_layer, 0.0);
+  rates[is_broadcast ? 1 : 0] += frame_rate * get_copy_count(demand, is_broadcast);
   return rates;
 }
 
@@ -289,7 +291,7 @@ double AirtimeController::compute_unit_charge(const Demand& demand, unsigned lay
   // The charge follows the rate up to the layer, so each doubling of a viewer's rate is worth the
   // same.
   return sum_frame_rates(demand, 0, layer + 1) * get_copy_count(demand, is_broadcast) *
-         get_queue(channel_, is_broadcast).frame_seconds;
+         get_queue(channel_, is_broadcast).frame_seconds * demand.copy_shares[layer];
 }
 
 double AirtimeController::compute_price_factor(const Demand& demand, unsigned layer) const {

@@ -19,6 +19,8 @@ struct Demand {
   /// How many frames each frame of the stream takes by unicast, and by broadcast if that can serve.
   double unicast_copy_count = 1;
   std::optional<double> broadcast_copy_count;
+  /// By layer, the part of a unicast copy that is this flow's; see share_transmissions().
+  LayerValues copy_shares{1, 1, 1, 1};
   /// How many layers the path upstream supplies. Higher ones take no airtime here.
   unsigned supplied_layer_count = kMaxLayerCount;
   /// How many it would probably supply if they were granted.

@@ -1,6 +1,7 @@
 #include "forwarder/backbone_recovery.hpp"
 
 #include "forwarder/segment_rate.hpp"
+#include "forwarder/symbol_capture.hpp"
 #include "forwarder/transport_tuning.hpp"
 #include "link/airtime.hpp"
 
@@ -47,6 +48,18 @@ TimePoint BackboneRecovery::compute_retry_time(const PendingEntry& entry) {
 TimePoint BackboneRecovery::compute_repair_time(const PendingEntry& entry) {
   const ChannelState& channel = get_face().get_channel();
   Duration delay = compute_enhancement_delay(channel, entry);
+  const unsigned layer = entry.get_complete_layer_count();
+  if (const auto shared_at = entry.recovery.get_sharing_time(layer);
+      shared_at && entry.segment != nullptr) {
+    // Other neighbours may yet send what is missing, but a subtree cannot wait for them.
+    const Duration wait = (entry.state.is_relayed ? kTransportTuning.relay_capture_wait
+                                                  : kTransportTuning.leaf_capture_wait) /
+                          (layer == 0 ? 2 : 1);
+    const TimePoint time = std::min(get_environment().now() + wait,
+                                    *shared_at + kTransportTuning.max_overhearing_time) +
+                           delay + compute_queue_delay();
+    return layer > 0 ? std::max(time, get_face().get_pause().get_end()) : time;
+  }
   // The rest of a base layer is in the neighbour's driver. One that has not begun to arrive is
   // queued further upstream, and each hop there repairs its own losses.
   if (entry.get_complete_layer_count() == 0)
@@ -97,6 +110,9 @@ bool BackboneRecovery::is_sender_known(const Reception& reception) const {
 void BackboneRecovery::prepare_request(PendingEntry& entry, BlockRequest& request) {
   if (!request.has_manifest && entry.recovery.has_symbols()) request.missing.emplace_back();
   const LinkProperties& link = get_face().get_properties();
+  request.is_listener = entry.is_listener && !request.is_unicast_only && can_share_unicasts(link);
+  request.is_relay = entry.state.is_relayed;
+  request.is_after_broadcast |= entry.is_repairing_capture();
   entry.state.path.has_long_bursts =
       link.is_backbone_radio() &&
       compute_base_burst_time(*entry.state.stream, compute_unicast_seconds(link)) >=
@@ -107,7 +123,9 @@ void BackboneRecovery::on_progress(const Reception& reception) {
   PendingEntry& entry = *reception.entry;
   RecoveryState& recovery = entry.recovery;
   // A repair request can wait in the driver for a whole burst, and would then fetch it again.
-  if (reception.symbol_layer && entry.is_request_satisfied() && recovery.acknowledge_request())
+  // A listener's repair gets no status, and is small.
+  if (reception.symbol_layer && entry.is_request_satisfied() && !entry.is_repairing_capture() &&
+      recovery.acknowledge_request())
     send_cancellation(entry);
   // The manifest of symbols that came first lets the node say which packets it lacks.
   if (!reception.symbol_layer && recovery.has_symbols() && recovery.get_sequence() > 1)

@@ -18,7 +18,9 @@ Reception DataPipeline::on_manifest(Neighbor sender, StreamState& state,
         state.advance_edge(segment->get_manifest()->key.segment, environment_.now() - *header.age);
   }
   if (entry != nullptr) table_.set_segment(*entry, *segment);
-  return finish_reception({entry, assembler_.verify_held_symbols(*segment)});
+  return finish_reception({.entry = entry,
+                           .outcome = assembler_.verify_held_symbols(*segment),
+                           .is_overheard = header.is_after_symbols});
 }
 
 Reception DataPipeline::on_symbol(Neighbor sender, const SymbolHeader& header,
@@ -31,6 +33,20 @@ Reception DataPipeline::on_symbol(Neighbor sender, const SymbolHeader& header,
     return {};
   CachedSegment* segment = entry != nullptr ? entry->segment : store_.find_segment(header.key);
   return finish_reception({entry, assembler_.add_symbol(segment, header, symbol), header.layer});
+}
+
+Reception DataPipeline::on_captured_symbol(Neighbor sender, const SymbolHeader& header,
+                                           const Buffer& symbol) {
+  const PendingEntry* entry = table_.find_entry(header.key);
+  // After a corrupt frame, the entry gets its packets from its upstream neighbour alone.
+  if (entry == nullptr || !entry->upstream.neighbor || entry->recovery.has_corrupt_frame() ||
+      header.layer >= entry->count_requested_layers())
+    return {};
+  const unsigned layer_count = entry->get_complete_layer_count();
+  Reception reception = on_symbol(sender, header, symbol);
+  reception.is_overheard = true;
+  reception.has_completed_layer = entry->get_complete_layer_count() > layer_count;
+  return reception;
 }
 
 bool DataPipeline::is_acceptable(Neighbor sender, const PendingEntry* entry) const {

@@ -13,6 +13,9 @@ struct Reception {
   BlockAssembler::Outcome outcome{};
   /// Absent for a manifest.
   std::optional<unsigned> symbol_layer;
+  /// The symbol was addressed to another node, or the manifest follows such symbols.
+  bool is_overheard = false;
+  bool has_completed_layer = false;
 };
 
 /// Accepts or drops each manifest and symbol, and verifies it into the content store. A phone also
@@ -38,6 +41,8 @@ class DataPipeline {
   Reception on_manifest(Neighbor sender, StreamState& state, const ManifestHeader& header,
                         const Buffer& packet);
   Reception on_symbol(Neighbor sender, const SymbolHeader& header, const Buffer& symbol);
+  /// Takes a symbol that was addressed to another node.
+  Reception on_captured_symbol(Neighbor sender, const SymbolHeader& header, const Buffer& symbol);
 
  private:
   bool is_acceptable(Neighbor sender, const PendingEntry* entry) const;

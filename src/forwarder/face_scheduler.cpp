@@ -69,7 +69,7 @@ FaceScheduler::FaceScheduler(Environment& environment, PendingTable& table,
       flows_(environment, streams, options, std::bind_front(&Face::get_channel, &face)),
       broadcast_medium_(environment.scheduler, face),
       groups_(environment, table, face, broadcast_medium_, max_kbps),
-      unicasts_(environment, table, face, max_kbps, options.tuning.layer_interval),
+      unicasts_(environment, table, face, max_kbps, options.tuning.layer_interval, &flows_),
       timer_(environment.scheduler, [this] { update_allocation(); }) {
   if (max_kbps == 0 || std::isinf(max_kbps)) return;
   face.set_control_listener([this, &pacer = table.get_send_pacer(), max_kbps](std::size_t size) {

@@ -15,6 +15,8 @@ constexpr Duration kMissMemory = 30s;
 bool Flow::record_request(const FlowRequest& request, TimePoint now) {
   requested_at_ = now;
   cached_layer_count_ = request.cached_layer_count;
+  listener_.is_listener = request.is_listener;
+  listener_.is_relay = request.is_relay;
   copies_.add_amount(request.copy_count);
   const bool is_shared = kind_ == FlowKind::audience && granted_bid_;
   const double weight = is_shared ? 1 / std::max(get_copy_count(), 1.0) : 1;
@@ -98,6 +100,7 @@ void Flow::apply_grant(const Demand& demand, const Grant& grant, const Tuning& t
   }
   if (grant.ceiling > grant_.ceiling && demand.expected_layer_count == kMaxLayerCount)
     raised_at_ = now;
+  base_share_ = demand.copy_shares[0];
   grant_ = grant;
   granted_bid_ = demand.bids[0];
 }

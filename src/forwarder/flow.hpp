@@ -2,6 +2,7 @@
 
 #include "base/random.hpp"
 #include "forwarder/airtime_controller.hpp"
+#include "forwarder/listener_state.hpp"
 #include "forwarder/segment_rate.hpp"
 
 namespace ridgecast {
@@ -22,6 +23,9 @@ struct FlowRequest {
   unsigned established_layer_count = 0;
   /// How many layers of the segment this node holds.
   unsigned cached_layer_count = 0;
+  /// See BlockRequest.
+  bool is_listener = false;
+  bool is_relay = false;
 };
 
 /// One stream as one face sends it. It measures the flow's Demand, and keeps its Grant.
@@ -43,9 +47,13 @@ class Flow {
 
   const Stream& get_stream() const { return *stream_; }
   const Grant& get_grant() const { return grant_; }
+  ListenerState& get_listener_state() { return listener_; }
+  const ListenerState& get_listener_state() const { return listener_; }
   TimePoint get_request_time() const { return requested_at_; }
   double get_copy_count() const { return copies_.get_rate(); }
   LayerValues get_bids() const;
+  /// Returns the base layer's Demand::copy_shares.
+  double get_base_share() const { return base_share_; }
   /// Returns how many layers a new flow had over another link, and 0 once it is no longer new.
   unsigned get_initial_layer_count(TimePoint now) const {
     return now < created_at_ + kSegmentDuration ? initial_layer_count_ : 0;
@@ -61,6 +69,7 @@ class Flow {
   TimePoint created_at_;
   unsigned initial_layer_count_ = 0;
   TimePoint requested_at_;
+  ListenerState listener_;
   SegmentRate copies_;
   SegmentRate broadcast_copies_;
   /// The mean bids for one copy.
@@ -75,6 +84,7 @@ class Flow {
   double catch_up_count_ = 0;
   bool is_catching_up_ = false;
 
+  double base_share_ = 1;
   Grant grant_;
   /// The demand's first bid when it got `grant_`; nothing until then.
   std::optional<double> granted_bid_;

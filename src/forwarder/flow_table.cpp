@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "forwarder/shared_demand.hpp"
+
 namespace ridgecast {
 namespace {
 
@@ -56,6 +58,11 @@ const Flow* FlowTable::find_flow(FlowKey key) const {
   return found == flows_.end() ? nullptr : &found->second;
 }
 
+ListenerState* FlowTable::find_listener_state(FlowKey key) {
+  const auto found = flows_.find(key);
+  return found == flows_.end() ? nullptr : &found->second.get_listener_state();
+}
+
 double FlowTable::count_viewers() const {
   double count = 0;
   for (const auto& [key, flow] : flows_) {
@@ -75,13 +82,19 @@ double FlowTable::sum_browser_base_rates() const {
 
 double FlowTable::sum_base_rates() const {
   double frame_rate = 0;
-  for (const auto& [key, flow] : flows_) frame_rate += compute_frame_rate(flow.get_stream(), 0);
+  for (const auto& [key, flow] : flows_)
+    frame_rate += compute_frame_rate(flow.get_stream(), 0) * flow.get_base_share();
   return frame_rate;
 }
 
 bool FlowTable::has_flow(StreamId stream) const {
   const auto item = flows_.lower_bound({stream, FlowKind{}});
   return item != flows_.end() && item->first.stream == stream;
+}
+
+bool FlowTable::has_pole_flow(StreamId stream) const {
+  const auto item = flows_.lower_bound({stream, FlowKind::pole});
+  return item != flows_.end() && item->first.stream == stream && item->first.kind == FlowKind::pole;
 }
 
 bool FlowTable::can_replace_flow(const Stream& stream) const {
@@ -134,6 +147,16 @@ void FlowTable::update_allocation() {
     demand.max_ceiling = std::min(
         {demand.max_ceiling, max_layer_count_, compute_cpu_ceiling(environment_.cpu_limits, key)});
     if (!options_.use_broadcast) demand.broadcast_copy_count.reset();
+  }
+  std::vector<SharedDemand> siblings;
+  auto item = flows_.begin();
+  for (Demand& demand : demands) {
+    const auto& [key, flow] = *item++;
+    if (key.kind == FlowKind::pole && flow.get_stream().is_running_feed())
+      siblings.push_back({&demand, &flow.get_listener_state()});
+    if (item != flows_.end() && item->first.stream == key.stream) continue;
+    share_transmissions(siblings);
+    siblings.clear();
   }
   allocation_ = AirtimeController::compute_allocation(get_channel_(), demands, options_.tuning);
   for (std::size_t index = 0; auto& [key, flow] : flows_) {

@@ -39,6 +39,8 @@ class FlowTable {
 
   bool is_empty() const { return flows_.empty(); }
   const Flow* find_flow(FlowKey key) const;
+  /// Returns null if there is no such flow.
+  ListenerState* find_listener_state(FlowKey key);
   const Allocation& get_allocation() const { return allocation_; }
   /// Returns how many phones and browsers watch through this face.
   double count_viewers() const;
@@ -52,6 +54,7 @@ class FlowTable {
   /// Returns the frames a second that one copy of each flow's base layer needs.
   double sum_base_rates() const;
   bool has_flow(StreamId stream) const;
+  bool has_pole_flow(StreamId stream) const;
   /// Returns true if `stream` is a running feed that can take over the capacity of a flow of
   /// another version of its name, whose live viewers move to it.
   bool can_replace_flow(const Stream& stream) const;

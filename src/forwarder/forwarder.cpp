@@ -11,6 +11,7 @@
 #include "forwarder/phone_recovery.hpp"
 #include "forwarder/request_pipeline.hpp"
 #include "forwarder/speculation_gate.hpp"
+#include "forwarder/symbol_capture.hpp"
 #include "forwarder/transport_tuning.hpp"
 #include "forwarder/upstream_requester.hpp"
 #include "link/link_layer.hpp"
@@ -286,6 +287,24 @@ class Forwarder final : public SegmentTransport {
     overheard_.retain_message(header->key.stream, sender, MessageType::block_symbol, body, symbol);
   }
 
+  void on_captured_symbol(Neighbor sender, const SymbolHeader& header, const Buffer& symbol) {
+    on_reception(sender, data_.on_captured_symbol(sender, header, symbol));
+  }
+
+  /// Starts the capture of a live segment that is about to be requested.
+  void start_capture(PendingEntry& entry) {
+    const auto published_at = entry.state.estimate_publication_time(entry.segment_number);
+    const bool is_live = options_.use_capture && entry.segment_number != kAnySegment &&
+                         entry.state.stream->is_running_feed() &&
+                         published_at > environment_.now() - kMaxRequestLifetime;
+    entry.is_listener =
+        is_live && capture_.try_add_stream(entry.get_key().stream) && capture_.is_working();
+    entry.state.is_relayed = std::ranges::any_of(faces_, [&](const auto& face) {
+      return face->flows.has_pole_flow(entry.get_key().stream);
+    });
+    node_.router.set_listener(capture_.is_working());
+  }
+
   void on_reception(Neighbor sender, const Reception& reception) {
     if (reception.entry == nullptr) return;
     requester_.on_reception(sender, reception);
@@ -344,8 +363,10 @@ class Forwarder final : public SegmentTransport {
       terms.established_layer_count = std::max<unsigned>(
           terms.established_layer_count, face->flows.count_arriving_layers(entry.get_key().stream));
     }
-    if (branch_admission_.try_admit_request(entry, terms))
+    if (branch_admission_.try_admit_request(entry, terms)) {
+      if (!is_phone_) start_capture(entry);
       return requester_.update_request(entry, terms);
+    }
     environment_.counters.increment("drop.backbone_full");
     for (Waiter& waiter : entry.waiters) {
       if (!entry.is_satisfied(waiter.terms)) waiter.failure = ErrorCode::congestion;
@@ -440,6 +461,7 @@ class Forwarder final : public SegmentTransport {
     if (node_.link.get_properties(face).is_backbone_radio())
       node_.router.set_airtime_report(face, encode_airtime_report(report),
                                       is_urgent || report.congested_channel_id != 0);
+    capture_.update_filter();
     node_.router.set_viewer_count(get_usage().viewer_count);
   }
 
@@ -521,6 +543,8 @@ class Forwarder final : public SegmentTransport {
   UpstreamRequester requester_ = create_upstream_requester(
       node_.config.role, environment_, node_.link, store_, assembler_, *selector_);
   std::vector<std::unique_ptr<FaceParts>> faces_;
+  SymbolCapture capture_{environment_, node_.link,
+                         std::bind_front(&Forwarder::on_captured_symbol, this)};
   CongestionRelay congestion_relay_;
   OperationHandle stream_lookup_;
 };

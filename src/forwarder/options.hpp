@@ -14,6 +14,8 @@ struct ForwarderOptions {
   bool use_suppression = true;
   /// A phone keeps the recent broadcasts of streams that it has not requested.
   bool use_overhearing = true;
+  /// A pole captures the live segments that its neighbours send to each other.
+  bool use_capture = true;
   /// Apply the airtime controller's ceilings and pauses.
   bool use_admission = true;
   /// Get segments from neighbouring poles' caches and from phones; see journal/nearby-copies.md.

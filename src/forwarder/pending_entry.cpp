@@ -7,6 +7,8 @@ unsigned Waiter::get_granted_layer_count() const { return entry_->get_granted_la
 bool PendingEntry::has_partial_layer() const {
   if (segment == nullptr) return recovery.has_symbols();
   const unsigned layer = segment->get_complete_layer_count();
+  // What other senders have supplied does not show that the neighbour has begun the layer.
+  if (recovery.has_overheard() && layer >= recovery.get_started_layer_count()) return false;
   for (unsigned block = segment->get_block_count(layer);
        block < segment->get_block_count(layer + 1); ++block) {
     if (segment->get_held_mask(block) != 0) return true;
@@ -15,7 +17,8 @@ bool PendingEntry::has_partial_layer() const {
 }
 
 bool PendingEntry::has_end_of_partial_layer() const {
-  if (segment == nullptr || segment->get_complete_layer_count() == segment->get_layer_count())
+  if (segment == nullptr || recovery.has_overheard() ||
+      segment->get_complete_layer_count() == segment->get_layer_count())
     return false;
   const unsigned block = segment->get_block_count(segment->get_complete_layer_count() + 1) - 1;
   return (segment->get_held_mask(block) >>

@@ -106,9 +106,17 @@ struct PendingEntry
   bool is_satisfied(const RequestTerms& terms) const {
     return segment != nullptr && get_complete_layer_count() >= get_granted_layer_count(terms);
   }
+  /// Returns how many layers the upstream neighbour is expected to send.
+  unsigned count_requested_layers() const {
+    return get_granted_layer_count({.playback_layer_count = upstream.playback_layer_count,
+                                    .transfer_layer_count = upstream.transfer_layer_count});
+  }
   bool is_request_satisfied() const {
-    return is_satisfied({.playback_layer_count = upstream.playback_layer_count,
-                         .transfer_layer_count = upstream.transfer_layer_count});
+    return segment != nullptr && get_complete_layer_count() >= count_requested_layers();
+  }
+  /// Returns true if a further request only asks for what this node has failed to capture.
+  bool is_repairing_capture() const {
+    return is_listener && segment != nullptr && recovery.has_overheard() && recovery.has_status();
   }
   /// Returns the terms of one request that serves all the waiters.
   RequestTerms merge_terms() const;
@@ -123,6 +131,8 @@ struct PendingEntry
   bool is_fetch_admitted = false;
   /// See BranchAdmission.
   bool is_branch_admitted = false;
+  /// See BlockRequest.
+  bool is_listener = false;
   IngressState ingress = IngressState::none;
   TimePoint created_at;
   /// Set while this node reads the segment from its disk.

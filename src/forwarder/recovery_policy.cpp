@@ -87,6 +87,7 @@ bool RecoveryPolicy::on_status(PendingEntry& entry, const BlockStatus& status) {
 bool RecoveryPolicy::on_reception(Neighbor sender, const Reception& reception) {
   PendingEntry& entry = *reception.entry;
   RecoveryState& recovery = entry.recovery;
+  if (reception.is_overheard) return on_overheard(sender, reception);
   if (entry.upstream.neighbor != sender) return false;
   if (reception.outcome == BlockAssembler::Outcome::corrupt) {
     if (recovery.record_corrupt_frame() % kTransportTuning.max_corrupt_count == 0 &&
@@ -94,7 +95,10 @@ bool RecoveryPolicy::on_reception(Neighbor sender, const Reception& reception) {
       feedback_.avoid_neighbor(sender, kTransportTuning.polluter_penalty);
     return false;
   }
-  if (reception.symbol_layer) on_symbol();
+  if (reception.symbol_layer) {
+    on_symbol();
+    recovery.record_started_layer(*reception.symbol_layer);
+  }
   if (reception.symbol_layer > entry.get_complete_layer_count()) {
     // The higher layers of a broadcast end later, and must not postpone a lower one's repair.
     if (recovery.is_group_member()) return false;
@@ -113,6 +117,42 @@ bool RecoveryPolicy::on_reception(Neighbor sender, const Reception& reception) {
   if (can_list_losses) entry.upstream.retry_at = environment_.now();
   on_progress(reception);
   return true;
+}
+
+bool RecoveryPolicy::on_overheard(Neighbor sender, const Reception& reception) {
+  PendingEntry& entry = *reception.entry;
+  RecoveryState& recovery = entry.recovery;
+  const TimePoint now = environment_.now();
+  const bool had_symbols = recovery.has_symbols();
+  const unsigned layer = reception.symbol_layer.value_or(0);
+  recovery.record_capture();
+  // The symbol that completes a block may not be the one that has spoiled it, so nobody is blamed.
+  if (reception.outcome == BlockAssembler::Outcome::corrupt) {
+    recovery.record_corrupt_frame();
+    entry.schedule_retry();
+    return false;
+  }
+  const bool is_upstream = entry.upstream.neighbor == sender;
+  if (is_upstream) {
+    recovery.record_shared_layer(layer, now);
+    if (reception.outcome != BlockAssembler::Outcome::duplicate)
+      recovery.record_data(reception.symbol_layer, now);
+  }
+  // Only the neighbour's own symbols show that it is still sending the layer that is due.
+  const bool is_reply =
+      is_upstream && (entry.segment != nullptr
+                          ? !reception.symbol_layer || layer == entry.get_complete_layer_count()
+                          : layer == 0 && !had_symbols);
+  if (is_reply) {
+    record_reply(entry);
+  } else if (recovery.is_unanswered()) {
+    return is_upstream;
+  } else if (reception.has_completed_layer) {
+    entry.upstream.retry_at = compute_repair_time(entry);
+  } else if (is_upstream && entry.segment != nullptr && layer > entry.get_complete_layer_count()) {
+    entry.upstream.retry_at = std::min(entry.upstream.retry_at, compute_repair_time(entry));
+  }
+  return is_upstream || reception.has_completed_layer;
 }
 
 Duration RecoveryPolicy::compute_reply_timeout(const PendingEntry& entry, double backoff_factor) {

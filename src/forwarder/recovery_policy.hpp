@@ -82,6 +82,7 @@ class RecoveryPolicy {
   NeighborFeedback& get_feedback() const { return feedback_; }
 
  private:
+  bool on_overheard(Neighbor sender, const Reception& reception);
   bool is_neighbor_silent(const PendingEntry& entry);
   Duration compute_data_timeout(const PendingEntry& entry);
   void record_reply(PendingEntry& entry);

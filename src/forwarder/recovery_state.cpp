@@ -6,7 +6,7 @@ namespace ridgecast {
 
 void RecoveryState::restart(TimePoint now) {
   waiting_since_ = progress_at_ = now;
-  unanswered_count_ = idle_retry_count_ = 0;
+  unanswered_count_ = idle_retry_count_ = started_layer_count_ = shared_layer_count_ = 0;
   is_group_member_ = has_status_ = is_next_layer_available_ = false;
 }
 
@@ -15,6 +15,7 @@ std::uint8_t RecoveryState::record_request(TimePoint now) {
   if (has_corrupt_frame()) is_group_member_ = false;
   if (!is_unanswered()) waiting_since_ = now;
   increment_saturating(unanswered_count_);
+  shared_layer_count_ = 0;
   sent_at_ = now;
   return ++sequence_;
 }
@@ -36,6 +37,17 @@ void RecoveryState::record_data(std::optional<unsigned> symbol_layer, TimePoint 
   if (symbol_layer) return;
   has_manifest_ = true;
   manifest_received_at_ = now;
+}
+
+void RecoveryState::record_started_layer(unsigned layer) {
+  started_layer_count_ = std::max<unsigned>(started_layer_count_, layer + 1);
+}
+
+void RecoveryState::record_shared_layer(unsigned layer, TimePoint now) {
+  record_started_layer(layer);
+  if (layer < shared_layer_count_) return;
+  shared_layer_count_ = layer + 1;
+  shared_at_ = now;
 }
 
 bool RecoveryState::record_reply() { return std::exchange(unanswered_count_, 0) > 0; }

@@ -19,6 +19,12 @@ class RecoveryState {
   void record_status(const BlockStatus& status, bool has_base_layer, TimePoint now);
   /// Records a manifest if `symbol_layer` is absent, and otherwise a new symbol.
   void record_data(std::optional<unsigned> symbol_layer, TimePoint now);
+  /// Records that the neighbour has begun to send `layer`, to this node or another.
+  void record_started_layer(unsigned layer);
+  /// Records a captured symbol of any sender.
+  void record_capture() { has_overheard_ = true; }
+  /// Records that the neighbour has sent `layer` to another node, for this one to capture.
+  void record_shared_layer(unsigned layer, TimePoint now);
   /// Records a status or data. Returns true if a request was unanswered until now.
   bool record_reply();
   /// Returns the number of corrupt frames so far, saturated at 255.
@@ -51,18 +57,29 @@ class RecoveryState {
   bool is_next_layer_available() const { return is_next_layer_available_; }
   /// Returns true if base-layer symbols have arrived, even if their manifest has not.
   bool has_symbols() const { return has_symbols_; }
+  bool has_overheard() const { return has_overheard_; }
+  unsigned get_started_layer_count() const { return started_layer_count_; }
+  /// Returns when the neighbour began to send `layer`, or a higher one, to another node. Returns
+  /// nothing if it has not done so since the latest request.
+  std::optional<TimePoint> get_sharing_time(unsigned layer) const {
+    return layer < shared_layer_count_ ? std::optional(shared_at_) : std::nullopt;
+  }
 
  private:
   TimePoint sent_at_;
   TimePoint waiting_since_;
   TimePoint progress_at_;
   TimePoint manifest_received_at_;
+  TimePoint shared_at_;
   std::uint8_t sequence_ = 0;
   /// The sequence of the latest status. A later request may still be on its way.
   std::uint8_t acknowledged_sequence_ = 0;
   std::uint8_t unanswered_count_ = 0;
   std::uint8_t idle_retry_count_ = 0;
   std::uint8_t corrupt_count_ = 0;
+  std::uint8_t started_layer_count_ = 0;
+  std::uint8_t shared_layer_count_ = 0;
+  bool has_overheard_ = false;
   bool is_group_member_ = false;
   bool has_status_ = false;
   bool is_next_layer_available_ = false;

@@ -1,5 +1,6 @@
 #include "forwarder/request_pipeline.hpp"
 
+#include "forwarder/symbol_capture.hpp"
 #include "forwarder/transport_tuning.hpp"
 #include "link/site_limits.hpp"
 
@@ -13,6 +14,19 @@ bool is_answered_by_data(const UnicastDelivery& delivery, const BlockRequest& re
          !request.is_initial() && !request.missing.empty() &&
          delivery.get_ceiling() >= request.playback_layer_count &&
          delivery.get_entry().is_satisfied(delivery.terms);
+}
+
+/// Returns true if a listener asks for what it has failed to capture of a layer that can go out at
+/// once. A status would take as much airtime as those few symbols.
+bool is_prompt_repair(const UnicastDelivery& delivery, const BlockRequest& request,
+                      bool is_paused) {
+  if (!delivery.is_listener || !request.is_after_broadcast || delivery.is_active ||
+      delivery.get_entry().segment == nullptr ||
+      delivery.get_ceiling() < request.playback_layer_count)
+    return false;
+  const std::optional<unsigned> layer = delivery.find_unsent_layer();
+  return layer && *layer < delivery.get_entry().get_complete_layer_count() &&
+         (*layer == 0 || !is_paused) && *layer < request.playback_layer_count;
 }
 
 /// A request for the manifest of a given segment alone is a transfer too.
@@ -41,6 +55,7 @@ std::optional<ErrorCode> RequestPipeline::on_request(LinkAddress sender, bool is
       unicasts_.erase_delivery(*delivery);
     return std::nullopt;
   }
+  request.is_listener &= !is_phone && can_share_unicasts(scheduler_.get_face().get_properties());
   if (is_phone) {
     request.target = {};
     limit_viewer_count(sender, request);
@@ -51,10 +66,15 @@ std::optional<ErrorCode> RequestPipeline::on_request(LinkAddress sender, bool is
 
   UnicastDelivery& delivery = **accepted;
   admit_layers(delivery, request);
+  // The layers that a repair leaves out were not granted, perhaps to a delivery that has ended.
+  if (request.is_listener && request.is_after_broadcast)
+    delivery.admitted_layer_count =
+        std::min(delivery.admitted_layer_count, request.playback_layer_count);
   delivery.apply_request(request, environment_.now());
   table_.schedule_service(delivery.get_entry());
   if (scheduler_.try_broadcast(delivery)) return std::nullopt;
-  if (is_answered_by_data(delivery, request)) {
+  const bool is_paused = environment_.now() < scheduler_.get_face().get_pause().get_end();
+  if (is_answered_by_data(delivery, request) || is_prompt_repair(delivery, request, is_paused)) {
     delivery.reported_ceiling = delivery.get_ceiling();
   } else {
     unicasts_.send_status(delivery);
@@ -155,6 +175,8 @@ void RequestPipeline::admit_layers(UnicastDelivery& delivery, const BlockRequest
   } else {
     flow_request.copy_count = request.is_initial() && !request.is_urgent ? 1 : 0;
     std::ranges::copy(request.bids, flow_request.bids.begin());
+    flow_request.is_listener = request.is_listener;
+    flow_request.is_relay = request.is_relay;
   }
   FlowTable& flows = scheduler_.get_flows();
   const Grant grant =

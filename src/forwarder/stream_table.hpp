@@ -96,6 +96,8 @@ struct StreamState {
   TimePoint ceiling_expiry;
   /// What the viewers here and downstream have left to bid upstream.
   LayerBids bids{};
+  /// See BlockRequest::is_relay.
+  bool is_relayed = false;
   /// The pole that a search last found, to be asked in place of the origin.
   NodeId holder{};
   TimePoint holder_expiry;

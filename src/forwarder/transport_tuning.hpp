@@ -188,6 +188,23 @@ struct TransportTuning {
   /// Each scheduled feed has one slot in this period, which is short enough to drain a backlog.
   Duration ingress_period = kSegmentDuration - 80ms;
 
+  // Overhearing on the backbone.
+
+  /// A node counts as a listener for this long after it has captured a symbol.
+  Duration capture_memory = 10s;
+  /// The repair that a new listener is assumed to need, and the weight of each segment's sample.
+  double initial_repair_ratio = 0.3;
+  double repair_ratio_gain = 0.25;
+  /// A sender assumes that a relay captures this share of the symbols, and repairs the rest
+  /// unasked.
+  double relay_capture_share = 0.7;
+  /// How long after its parent's last symbol of a layer a listener asks for what it has missed; for
+  /// a base layer, half as long. Meanwhile other senders and its siblings' repairs supply some.
+  Duration relay_capture_wait = 40ms;
+  Duration leaf_capture_wait = 250ms;
+  /// Further overheard symbols postpone a repair for at most this long, since they can be forged.
+  Duration max_overhearing_time = 400ms;
+
   // Broadcasts.
 
   /// A notice of a broadcast is itself a broadcast, which the radio does not retry.

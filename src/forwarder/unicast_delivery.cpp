@@ -2,14 +2,26 @@
 
 #include <bit>
 
+#include "forwarder/transport_tuning.hpp"
 #include "forwarder/unicast_queue.hpp"
+#include "link/erasure_code.hpp"
 
 namespace ridgecast {
 
-using MissingPackets = BlockRequest::MissingPackets;
+namespace {
 
-Frame build_manifest_reply(const PendingEntry& entry, TimePoint now) {
-  ManifestHeader header{.key = entry.get_key(), .path = entry.state.path};
+/// Returns the lowest `count` bits that are set in `mask`.
+PacketMask take_lowest_packets(PacketMask mask, std::size_t count) {
+  PacketMask rest = mask;
+  for (; rest != 0 && count > 0; --count) rest &= rest - 1;
+  return mask & ~rest;
+}
+
+}  // namespace
+
+Frame build_manifest_reply(const PendingEntry& entry, TimePoint now, bool is_after_symbols) {
+  ManifestHeader header{
+      .key = entry.get_key(), .path = entry.state.path, .is_after_symbols = is_after_symbols};
   if (const auto published_at = entry.segment->published_at) {
     // Only later segments show that this one was part of the backlog with which a version began.
     const TimePoint due_at =
@@ -29,7 +41,7 @@ Frame build_symbol_reply(const Manifest& manifest, unsigned block, unsigned symb
 }
 
 std::size_t UnicastDelivery::get_byte_count(const BlockRequest& request) {
-  return sizeof(UnicastDelivery) + (request.missing.size() + 1) * sizeof(MissingPackets);
+  return sizeof(UnicastDelivery) + (request.missing.size() + 1) * sizeof(PartialBlock);
 }
 
 void UnicastDelivery::apply_request(const BlockRequest& request, TimePoint now) {
@@ -52,6 +64,8 @@ void UnicastDelivery::apply_request(const BlockRequest& request, TimePoint now) 
   requested_layer_count = request.playback_layer_count;
   sequence = request.sequence;
   is_unicast_only = request.is_unicast_only;
+  is_listener = request.is_listener;
+  is_relay = request.is_relay;
   // A receiver keeps the symbols that arrive without their manifest, so they are not sent again.
   needs_manifest_ = !request.has_manifest;
   if (needs_manifest_) {
@@ -59,15 +73,22 @@ void UnicastDelivery::apply_request(const BlockRequest& request, TimePoint now) 
     if (is_first_request && !request.missing.empty()) skip_symbols();
     return;
   }
-  std::vector<MissingPackets> missing = request.missing;
-  if (is_in_flight()) {
-    for (auto& [block, mask] : missing) {
-      const CachedSegment& segment = *get_entry().segment;
-      if (block < segment.get_block_count(1)
-              ? is_base_in_flight()
-              : block >= first_in_flight_block_ && block < segment.get_block_count(kMaxLayerCount))
-        mask &= get_unsent_mask(block);
+  const CachedSegment* segment = get_entry().segment;
+  std::vector<PartialBlock> missing;
+  missing.reserve(request.missing.size());
+  for (auto [block, mask] : request.missing) {
+    const bool is_known = segment != nullptr && block < segment->get_block_count(kMaxLayerCount);
+    // Unlike a packet, a repair symbol is of use to every neighbour that lacks a part of the block.
+    const bool is_coded =
+        is_listener && is_known &&
+        mask != get_full_mask(segment->get_manifest()->blocks[block].packet_count);
+    if (is_known &&
+        (block < segment->get_block_count(1) ? is_base_in_flight()
+                                             : is_in_flight() && block >= first_in_flight_block_)) {
+      const PacketMask unsent = get_unsent_mask(block);
+      mask = is_coded ? take_lowest_packets(mask, std::popcount(unsent)) : mask & unsent;
     }
+    missing.push_back({block, is_coded, mask});
   }
   first_whole_block_ = kMaxSegmentBlocks;
   partial_blocks_ = std::move(missing);
@@ -98,7 +119,7 @@ PacketMask UnicastDelivery::get_unsent_mask(unsigned block) const {
   const PacketMask all =
       get_full_mask(get_entry().segment->get_manifest()->blocks[block].packet_count);
   if (block >= first_whole_block_) return all;
-  const auto partial = std::ranges::find(partial_blocks_, block, &MissingPackets::block);
+  const auto partial = std::ranges::find(partial_blocks_, block, &PartialBlock::block);
   return partial == partial_blocks_.end() ? 0 : partial->mask & all;
 }
 
@@ -124,11 +145,12 @@ unsigned UnicastDelivery::get_sendable_count(unsigned layer) const {
 }
 
 unsigned UnicastDelivery::send_frames(Face& face, unsigned layer, std::size_t max_frame_count,
-                                      TimePoint now) {
+                                      std::span<UnicastDelivery* const> listeners,
+                                      Environment& environment) {
   const CachedSegment& segment = *get_entry().segment;
   unsigned count = 0;
   if (std::exchange(needs_manifest_, false)) {
-    Frame manifest = build_manifest_reply(get_entry(), now);
+    Frame manifest = build_manifest_reply(get_entry(), environment.now(), has_overheard_base_);
     if (get_granted_layer_count() == 0) {
       face.send_control_frame(receiver, std::move(manifest));
     } else {
@@ -139,28 +161,71 @@ unsigned UnicastDelivery::send_frames(Face& face, unsigned layer, std::size_t ma
   const unsigned end_block =
       segment.get_block_count(std::min(layer + 1, get_granted_layer_count()));
   for (unsigned block = segment.get_block_count(layer); block < end_block; ++block) {
-    const PacketMask sendable = get_unsent_mask(block) & segment.get_held_mask(block);
-    PacketMask rest = sendable;
-    for (; rest != 0 && count < max_frame_count; rest &= rest - 1, ++count) {
-      const unsigned packet = std::countr_zero(rest);
-      face.transmit_frame(receiver, build_symbol_reply(*segment.get_manifest(), block, packet,
-                                                       segment.get_packets(block)[packet]));
-    }
-    if (rest == sendable) continue;
-    mark_sent(block, sendable & ~rest);
-    first_in_flight_block_ = std::max(segment.get_block_count(layer), block - std::min(block, 3U));
-    (layer == 0 ? base_position_ : enhancement_position_) = face.get_queue_position();
+    const PacketMask sent = take_lowest_packets(
+        get_unsent_mask(block) & segment.get_held_mask(block), max_frame_count - count);
+    if (sent == 0) continue;
+    const bool is_block_coded = is_coded(block) && segment.get_missing_mask(block) == 0;
+    send_symbols(face, block, sent, is_block_coded, environment.random);
+    count += std::popcount(sent);
+    mark_sent(face, block, sent, false);
+    for (UnicastDelivery* listener : listeners)
+      listener->credit_symbols(face, block, sent, is_block_coded);
   }
   return count;
 }
 
-void UnicastDelivery::mark_sent(unsigned block, PacketMask sent) {
-  for (; first_whole_block_ <= block; ++first_whole_block_) {
-    partial_blocks_.push_back({first_whole_block_, get_unsent_mask(first_whole_block_)});
+bool UnicastDelivery::is_coded(unsigned block) const {
+  const auto partial = std::ranges::find(partial_blocks_, block, &PartialBlock::block);
+  return partial != partial_blocks_.end() && partial->is_coded;
+}
+
+void UnicastDelivery::send_symbols(Face& face, unsigned block, PacketMask mask, bool is_coded,
+                                   Random& random) {
+  CachedSegment& segment = *get_entry().segment;
+  const std::span<const Buffer> packets = segment.get_packets(block);
+  const auto send_symbol = [&](unsigned symbol, Buffer bytes) {
+    face.transmit_frame(
+        receiver, build_symbol_reply(*segment.get_manifest(), block, symbol, std::move(bytes)));
+  };
+  if (is_coded) {
+    const unsigned count = std::popcount(mask);
+    unsigned symbol = segment.reserve_repair_symbols(block, count, random.draw_bits());
+    for (Buffer& bytes : encode_repair_symbols(packets, symbol, count))
+      send_symbol(symbol++, std::move(bytes));
+    return;
   }
-  const auto partial = std::ranges::find(partial_blocks_, block, &MissingPackets::block);
+  for (; mask != 0; mask &= mask - 1)
+    send_symbol(std::countr_zero(mask), packets[std::countr_zero(mask)]);
+}
+
+void UnicastDelivery::credit_symbols(const Face& face, unsigned block, PacketMask mask,
+                                     bool is_coded) {
+  const PacketMask unsent = get_unsent_mask(block);
+  const PacketMask useful =
+      is_coded ? take_lowest_packets(unsent, std::popcount(mask)) : unsent & mask;
+  if (useful == 0) return;
+  // A relay gets some repair symbols at once, which often saves its subtree a round trip.
+  const double share = is_relay ? kTransportTuning.relay_capture_share : 1;
+  const unsigned layer = get_entry().segment->get_manifest()->blocks[block].layer;
+  has_overheard_base_ |= layer == 0;
+  queue_.record_overheard(*this, layer, std::popcount(useful));
+  mark_sent(face, block, take_lowest_packets(useful, std::lround(share * std::popcount(useful))),
+            is_coded || is_relay);
+}
+
+void UnicastDelivery::mark_sent(const Face& face, unsigned block, PacketMask sent,
+                                bool is_rest_coded) {
+  const CachedSegment& segment = *get_entry().segment;
+  for (; first_whole_block_ <= block; ++first_whole_block_) {
+    partial_blocks_.push_back({first_whole_block_, false, get_unsent_mask(first_whole_block_)});
+  }
+  const auto partial = std::ranges::find(partial_blocks_, block, &PartialBlock::block);
   partial->mask &= ~sent;
+  partial->is_coded |= is_rest_coded;
   if (partial->mask == 0) partial_blocks_.erase(partial);
+  const unsigned layer = segment.get_manifest()->blocks[block].layer;
+  first_in_flight_block_ = std::max(segment.get_block_count(layer), block - std::min(block, 3U));
+  (layer == 0 ? base_position_ : enhancement_position_) = face.get_queue_position();
 }
 
 }  // namespace ridgecast

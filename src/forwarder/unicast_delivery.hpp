@@ -8,7 +8,8 @@ namespace ridgecast {
 
 class UnicastQueue;
 
-Frame build_manifest_reply(const PendingEntry& entry, TimePoint now);
+/// See ManifestHeader for `is_after_symbols`.
+Frame build_manifest_reply(const PendingEntry& entry, TimePoint now, bool is_after_symbols = false);
 Frame build_symbol_reply(const Manifest& manifest, unsigned block, unsigned symbol, Buffer bytes);
 
 /// One neighbour's request for a segment, and the packets that it has yet to be sent.
@@ -58,8 +59,10 @@ class UnicastDelivery final : public Waiter {
   std::optional<unsigned> find_unsent_layer() const;
   /// Returns how many unsent frames of `layer` this node holds.
   unsigned get_sendable_count(unsigned layer) const;
-  /// Sends up to `max_frame_count` of those frames, and returns how many.
-  unsigned send_frames(Face& face, unsigned layer, std::size_t max_frame_count, TimePoint now);
+  /// Sends up to `max_frame_count` of those frames, and returns how many. The deliveries in
+  /// `listeners` count the symbols as sent to them too.
+  unsigned send_frames(Face& face, unsigned layer, std::size_t max_frame_count,
+                       std::span<UnicastDelivery* const> listeners, Environment& environment);
 
   LinkAddress receiver;
   /// Since when the delivery has had something to send.
@@ -79,16 +82,32 @@ class UnicastDelivery final : public Waiter {
   bool is_for_phone = false;
   FlowKind flow_kind = FlowKind::pole;
   bool is_unicast_only = false;
+  /// See BlockRequest.
+  bool is_listener = false;
+  bool is_relay = false;
   /// The copy is part of its flow's Demand, unlike a repair or a viewer's first segment.
   bool is_allocated = false;
   bool is_active = false;
 
  private:
+  struct PartialBlock {
+    std::uint8_t block = 0;
+    /// Any new symbol serves the receiver, so only the number of bits in `mask` matters.
+    bool is_coded = false;
+    PacketMask mask = 0;
+  };
+
   bool is_queued(const std::optional<QueuePosition>& position) const;
-  void mark_sent(unsigned block, PacketMask sent);
+  bool is_coded(unsigned block) const;
+  /// Sends the packets of `block` in `mask`, or as many repair symbols.
+  void send_symbols(Face& face, unsigned block, PacketMask mask, bool is_coded, Random& random);
+  /// Counts the symbols that send_symbols() has just sent to another receiver.
+  void credit_symbols(const Face& face, unsigned block, PacketMask mask, bool is_coded);
+  void mark_sent(const Face& face, unsigned block, PacketMask sent, bool is_rest_coded);
 
   bool is_overdue_ = false;
   bool needs_manifest_ = true;
+  bool has_overheard_base_ = false;
   /// Every packet of the blocks from here up is unsent; `partial_blocks_` lists the others.
   std::uint8_t first_whole_block_ = 0;
   /// A request cannot know about the frames that are still in a radio's queue.
@@ -96,7 +115,7 @@ class UnicastDelivery final : public Waiter {
   std::optional<QueuePosition> base_position_;
   std::optional<QueuePosition> enhancement_position_;
   UnicastQueue& queue_;
-  std::vector<BlockRequest::MissingPackets> partial_blocks_;
+  std::vector<PartialBlock> partial_blocks_;
 };
 
 }  // namespace ridgecast

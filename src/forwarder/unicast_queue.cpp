@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "forwarder/segment_rate.hpp"
+#include "forwarder/symbol_capture.hpp"
 #include "forwarder/transport_tuning.hpp"
 #include "link/airtime.hpp"
 #include "link/site_limits.hpp"
@@ -21,7 +22,7 @@ TimePoint get_due_time(const UnicastDelivery& delivery) {
 /// Returns true if `face` is a backbone radio whose channel carries base layers and has almost no
 /// idle time. No base layer need be late here: requests and pauses may be failing to arrive.
 bool is_channel_saturated(Face& face) {
-  if (!face.get_properties().is_backbone_radio() || face.get_properties().is_access) return false;
+  if (!can_share_unicasts(face.get_properties())) return false;
   const ChannelState& channel = face.get_channel();
   // The burst of one segment comes close to saturation for a moment. After a whole window of
   // saturation, the gap between two bursts is no sign that it has ended.
@@ -36,10 +37,11 @@ bool is_channel_saturated(Face& face) {
 }  // namespace
 
 UnicastQueue::UnicastQueue(Environment& environment, PendingTable& table, Face& face,
-                           double max_kbps, Duration layer_interval)
+                           double max_kbps, Duration layer_interval, FlowTable* flows)
     : environment_(environment),
       table_(table),
       face_(face),
+      flows_(flows),
       max_kbps_(max_kbps),
       layer_interval_(layer_interval),
       quotas_(kMaxPhoneCount, {kSegmentDuration / kTransportTuning.max_playback_speed,
@@ -193,7 +195,46 @@ std::optional<Priority> UnicastQueue::select_batch() {
   });
   for (UnicastDelivery* delivery : finished) erase_delivery(*delivery);
   if (!selected_) return std::nullopt;
+  if (selected_->delivery->is_listener) select_addressee();
   return selected_->priority;
+}
+
+void UnicastQueue::select_addressee() {
+  const auto compute_rank = [&](const UnicastDelivery& delivery) {
+    const ListenerState* state = find_listener_state(delivery);
+    // A receiver that lacks only the manifest gives the others nothing to capture.
+    return std::tuple(
+        delivery.get_sendable_count(selected_->layer) > (delivery.needs_manifest() ? 1U : 0U),
+        !delivery.is_listener,
+        !face_.get_estimator().get_stations().is_silent(delivery.receiver, environment_.now()),
+        state != nullptr ? state->compute_rank() : 0);
+  };
+  for (UnicastDelivery* other : active_deliveries_) {
+    if (&other->get_entry() != &selected_->delivery->get_entry() ||
+        other->find_unsent_layer() != selected_->layer ||
+        compute_rank(*other) <= compute_rank(*selected_->delivery))
+      continue;
+    if (const auto batch = plan_batch(*other, selected_->layer);
+        batch && batch->priority == selected_->priority)
+      selected_ = batch;
+  }
+}
+
+std::vector<UnicastDelivery*> UnicastQueue::list_listeners() const {
+  std::vector<UnicastDelivery*> listeners;
+  for (UnicastDelivery* other : active_deliveries_) {
+    if (other->is_listener && other != selected_->delivery &&
+        &other->get_entry() == &selected_->delivery->get_entry() &&
+        selected_->layer < other->get_granted_layer_count())
+      listeners.push_back(other);
+  }
+  return listeners;
+}
+
+ListenerState* UnicastQueue::find_listener_state(const UnicastDelivery& delivery) const {
+  return flows_ != nullptr && delivery.flow_kind == FlowKind::pole
+             ? flows_->find_listener_state(delivery.get_flow_key())
+             : nullptr;
 }
 
 bool UnicastQueue::is_layer_ready(const UnicastDelivery& delivery, unsigned layer) const {
@@ -300,9 +341,14 @@ void UnicastQueue::charge_quota(const UnicastDelivery& delivery, double segment_
 void UnicastQueue::send_batch(std::size_t max_frame_count) {
   const TimePoint now = environment_.now();
   const auto [priority, rank, delivery, layer] = *selected_;
+  const std::vector<UnicastDelivery*> listeners = list_listeners();
+  const unsigned manifest_count = delivery->needs_manifest() ? 1 : 0;
   const unsigned frame_count = delivery->send_frames(
       face_, layer, SendPacer::limit_batch(max_frame_count, face_.get_properties().mtu, max_kbps_),
-      now);
+      listeners, environment_);
+  if (ListenerState* state = find_listener_state(*delivery))
+    state->record_addressed(delivery->get_entry().segment_number, layer,
+                            frame_count - manifest_count);
   if (layer == 0) base_rate_.record_frames(frame_count);
   if (delivery->is_for_phone) {
     requested_frame_count_ += frame_count;
@@ -342,6 +388,13 @@ void UnicastQueue::send_batch(std::size_t max_frame_count) {
         .record_batch(frame_count * face_.get_channel().unicast.frame_seconds, now);
   }
   table_.get_send_pacer().record_frames(frame_count, face_.get_properties().mtu, max_kbps_, now);
+}
+
+void UnicastQueue::record_overheard(const UnicastDelivery& delivery, unsigned layer,
+                                    unsigned symbol_count) {
+  environment_.counters.increment("forwarder.shared_symbols", symbol_count);
+  if (ListenerState* state = find_listener_state(delivery))
+    state->record_overheard(delivery.get_entry().segment_number, layer, symbol_count);
 }
 
 void UnicastQueue::on_delivery_updated(UnicastDelivery& delivery) {

@@ -10,9 +10,10 @@ namespace ridgecast {
 /// and each enhancement layer by viewers.
 class UnicastQueue final : public TrafficSource {
  public:
-  /// `max_kbps` limits what a phone shares. See Tuning for `layer_interval`.
+  /// `max_kbps` limits what a phone shares. See Tuning for `layer_interval`. `flows` keeps what is
+  /// measured about listeners.
   UnicastQueue(Environment& environment, PendingTable& table, Face& face, double max_kbps,
-               Duration layer_interval = {});
+               Duration layer_interval = {}, FlowTable* flows = nullptr);
   ~UnicastQueue() override { face_.remove_source(*this); }
 
   const Face& get_face() const { return face_; }
@@ -43,6 +44,8 @@ class UnicastQueue final : public TrafficSource {
 
   std::optional<Priority> select_batch() override;
   void send_batch(std::size_t max_frame_count) override;
+  /// Records that `symbol_count` symbols for another receiver have counted for `delivery` too.
+  void record_overheard(const UnicastDelivery& delivery, unsigned layer, unsigned symbol_count);
 
   void on_delivery_updated(UnicastDelivery& delivery);
   void on_delivery_failed(UnicastDelivery& delivery, ErrorCode reason);
@@ -63,6 +66,12 @@ class UnicastQueue final : public TrafficSource {
   double find_highest_bid(const UnicastDelivery& delivery) const;
   /// Leaves the next two hops the time to pass on the base layer that `entry` is sending.
   void delay_next_burst(const PendingEntry& entry);
+  /// Passes the selected batch to the delivery that is best addressed, of those that need it.
+  void select_addressee();
+  /// Returns the other deliveries whose receivers need, and will capture, the selected batch.
+  std::vector<UnicastDelivery*> list_listeners() const;
+  /// Returns null unless `delivery` is part of a pole's flow.
+  ListenerState* find_listener_state(const UnicastDelivery& delivery) const;
   std::optional<Batch> plan_batch(UnicastDelivery& delivery, unsigned layer);
   AirtimePacer& get_pacer(const RequestTerms& terms) {
     return terms.is_handover ? handover_pacer_ : transfer_pacer_;
@@ -74,6 +83,7 @@ class UnicastQueue final : public TrafficSource {
   Environment& environment_;
   PendingTable& table_;
   Face& face_;
+  FlowTable* flows_;
   double max_kbps_;
   Duration layer_interval_;
   using Deliveries = boost::unordered_flat_map<SegmentKey, std::unique_ptr<UnicastDelivery>>;

@@ -85,7 +85,7 @@ void UpstreamRequester::check_neighbor(PendingEntry& entry) {
 void UpstreamRequester::send_request(PendingEntry& entry, const RequestTerms& terms) {
   BlockRequest request{
       .key = entry.get_key(),
-      .playback_layer_count = entry.recovery.is_group_member()
+      .playback_layer_count = entry.recovery.is_group_member() || entry.is_repairing_capture()
                                   ? std::min(terms.playback_layer_count, entry.upstream.ceiling)
                                   : terms.playback_layer_count,
       .transfer_layer_count = terms.transfer_layer_count,
@@ -177,7 +177,7 @@ void UpstreamRequester::on_reception(Neighbor sender, const Reception& reception
     return;
   const TimePoint now = scheduler_.now();
   refusal_policy_->record_progress(entry);
-  if (reception.symbol_layer == 0U) {
+  if (reception.symbol_layer == 0U && entry.recovery.has_symbols()) {
     entry.table.get_ingress_schedule().record_reception(entry, now);
     if (!had_symbols) entry.state.record_arrival(entry.segment_number, entry.created_at, now);
   }

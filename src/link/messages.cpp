@@ -14,6 +14,12 @@ constexpr std::uint8_t kAfterBroadcastFlag = 8;
 constexpr std::uint8_t kRepairFlag = 128;
 /// This one is in the byte of the layer counts.
 constexpr std::uint8_t kHandoverFlag = 8;
+/// These are in the second byte of flags.
+constexpr std::uint8_t kListenerFlag = 1;
+constexpr std::uint8_t kRelayFlag = 2;
+/// A manifest's flags.
+constexpr std::uint8_t kLongBurstsFlag = 1;
+constexpr std::uint8_t kAfterSymbolsFlag = 2;
 constexpr Duration kUnknownAge = 65535ms;
 
 using HeaderBytes = boost::container::static_vector<std::uint8_t, kMaxHeaderSize>;
@@ -63,6 +69,13 @@ Frame build_symbol_frame(const SymbolHeader& header, Buffer symbol) {
   return build_frame(MessageType::block_symbol, body, std::move(symbol));
 }
 
+Bytes encode_symbol_prefix(StreamId stream) {
+  // The segment, the block, the symbol and the block's shape follow.
+  constexpr std::ptrdiff_t kSuffixSize = sizeof(SegmentNumber) + 3;
+  const Frame frame = build_symbol_frame({.key = {stream, 0}}, {});
+  return {frame.fields.begin(), frame.fields.end() - kSuffixSize};
+}
+
 std::optional<SymbolHeader> decode_symbol_header(ByteSpan body) {
   ByteReader reader(body);
   SymbolHeader header{read_key(reader), reader.read_integer<std::uint8_t>(),
@@ -80,7 +93,8 @@ Frame build_manifest_frame(const ManifestHeader& header, Buffer manifest) {
   write_milliseconds(writer, header.age.value_or(kUnknownAge));
   write_milliseconds(writer, header.path.transit_time);
   writer.write_integer(header.path.first_segment);
-  writer.write_integer<std::uint8_t>(header.path.has_long_bursts ? 1 : 0);
+  writer.write_integer<std::uint8_t>((header.path.has_long_bursts ? kLongBurstsFlag : 0) |
+                                     (header.is_after_symbols ? kAfterSymbolsFlag : 0));
   return build_frame(MessageType::manifest, body, std::move(manifest));
 }
 
@@ -88,8 +102,10 @@ std::optional<ManifestHeader> decode_manifest_header(ByteSpan body) {
   ByteReader reader(body);
   ManifestHeader header{read_key(reader),
                         read_milliseconds(reader),
-                        {read_milliseconds(reader), reader.read_integer<SegmentNumber>(),
-                         reader.read_integer<std::uint8_t>() != 0}};
+                        {read_milliseconds(reader), reader.read_integer<SegmentNumber>()}};
+  const auto flags = reader.read_integer<std::uint8_t>();
+  header.path.has_long_bursts = (flags & kLongBurstsFlag) != 0;
+  header.is_after_symbols = (flags & kAfterSymbolsFlag) != 0;
   header.path.transit_time = std::min(header.path.transit_time, header.path.get_max_transit_time());
   if (header.age == kUnknownAge) header.age.reset();
   return accept_if_complete(reader, header);
@@ -108,6 +124,8 @@ Bytes encode_block_request(const BlockRequest& request) {
       (request.is_repair ? kRepairFlag : 0) | (request.is_unicast_only ? kUnicastOnlyFlag : 0) |
       (request.is_after_broadcast ? kAfterBroadcastFlag : 0) |
       (request.has_manifest ? kHasManifestFlag : 0));
+  writer.write_integer<std::uint8_t>((request.is_listener ? kListenerFlag : 0) |
+                                     (request.is_relay ? kRelayFlag : 0));
   write_milliseconds(writer, request.lifetime);
   writer.write_integer(request.viewer_count);
   for (const float bid : request.bids) writer.write_integer(encode_magnitude(bid));
@@ -133,6 +151,9 @@ std::optional<BlockRequest> decode_block_request(ByteSpan body) {
   request.is_unicast_only = (flags & kUnicastOnlyFlag) != 0;
   request.is_after_broadcast = (flags & kAfterBroadcastFlag) != 0;
   request.has_manifest = (flags & kHasManifestFlag) != 0;
+  const auto capture_flags = reader.read_integer<std::uint8_t>();
+  request.is_listener = (capture_flags & kListenerFlag) != 0;
+  request.is_relay = (capture_flags & kRelayFlag) != 0;
   request.lifetime = read_milliseconds(reader);
   request.viewer_count = reader.read_integer<std::uint16_t>();
   for (float& bid : request.bids) bid = decode_magnitude(reader.read_integer<std::uint8_t>());

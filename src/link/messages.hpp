@@ -43,6 +43,8 @@ struct ManifestHeader {
   /// The time since a live segment was published, if the sender knows it.
   std::optional<Duration> age;
   LivePath path;
+  /// The base layer has just been sent to another neighbour, for this one to capture.
+  bool is_after_symbols = false;
 };
 
 /// Asks for one segment, and replaces the sender's earlier request for it.
@@ -80,6 +82,10 @@ struct BlockRequest {
   /// See FetchRequest. Both count only from a pole.
   bool is_repair = false;
   bool is_handover = false;
+  /// The sender captures the symbols of this segment that are addressed to other neighbours.
+  bool is_listener = false;
+  /// Other poles get the stream from the sender, so they would wait for its repairs too.
+  bool is_relay = false;
 
   /// Returns false if the request only asks again for lost packets.
   bool is_initial() const { return !has_manifest || sequence == 1; }
@@ -116,6 +122,8 @@ struct PeerMessage {
 };
 
 Frame build_symbol_frame(const SymbolHeader& header, Buffer symbol);
+/// Returns the bytes with which Frame::fields starts for every symbol of `stream`.
+Bytes encode_symbol_prefix(StreamId stream);
 Frame build_manifest_frame(const ManifestHeader& header, Buffer manifest);
 Bytes encode_block_request(const BlockRequest& request);
 Bytes encode_block_status(const BlockStatus& status);

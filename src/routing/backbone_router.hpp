@@ -39,6 +39,7 @@ class BackboneRouter final : public RouterBase {
                          unsigned layer_count) override {
     trees_.set_demand(stream, origin, viewer_count, layer_count);
   }
+  void set_listener(bool is_listener) override { trees_.set_listener(is_listener); }
   void mark_stream_carried(StreamId stream, NodeId origin) override {
     trees_.mark_carried(stream, origin);
   }

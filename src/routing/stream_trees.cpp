@@ -8,6 +8,13 @@
 namespace ridgecast::routing {
 namespace {
 
+constexpr std::uint8_t kListenerFlag = 0x80;
+
+/// Returns the share of a link's cost that a listener adds to `sibling_count` others.
+double compute_listener_share(unsigned sibling_count) {
+  return std::lerp(kTuning.min_listener_share, 1.0, std::pow(1.0 + sibling_count, -2));
+}
+
 std::pair<NodeId, std::uint32_t> to_tree_key(StreamId stream, NodeId origin) {
   return {origin, static_cast<std::uint32_t>(stream)};
 }
@@ -38,8 +45,9 @@ Neighbor StreamTrees::select_parent(StreamId stream, const Route& route,
   if (parent && parent->adjacency->estimator.get_penalty_factor() <=
                     best.adjacency->estimator.get_penalty_factor()) {
     const double saving = parent->score - best.score;
-    const double hysteresis = kTuning.min_saved_link_count * best.path.front().cost *
-                              estimate_relative_rate(tree->viewer_count);
+    const double hysteresis =
+        (is_listener_ ? kTuning.min_listener_share : kTuning.min_saved_link_count) *
+        best.link_cost * estimate_relative_rate(tree->viewer_count);
     if (!confirm_change(*tree, saving > hysteresis)) return *tree->parent;
   }
   if (tree->parent) environment_.counters.increment("routing.parent_changes");
@@ -121,6 +129,8 @@ void StreamTrees::append_offers(Bytes& records) {
     write_path(writer, offer.path);
     writer.write_integer(offer.parent);
     writer.write_var_number(offer.transit_penalty);
+    writer.write_integer<std::uint8_t>((is_listener_ ? kListenerFlag : 0) |
+                                       count_listeners(trees_.at(key)));
   }
   append_record(records, RecordType::tree_offers, value);
 }
@@ -133,7 +143,11 @@ StreamTrees::Tree* StreamTrees::find_or_create_tree(TreeKey key) {
 
 std::pair<StreamTrees::TreeKey, StreamTrees::Offer> StreamTrees::read_offer(ByteReader& reader) {
   const TreeKey key{reader.read_integer<NodeId>(), reader.read_integer<std::uint32_t>()};
-  return {key, Offer{read_path(reader), reader.read_integer<ShortId>(), read_cost(reader)}};
+  Offer offer{read_path(reader), reader.read_integer<ShortId>(), read_cost(reader)};
+  const auto listeners = reader.read_integer<std::uint8_t>();
+  offer.is_listener = (listeners & kListenerFlag) != 0;
+  offer.listener_count = listeners & ~kListenerFlag;
+  return {key, offer};
 }
 
 void StreamTrees::remove_offers(Neighbor sender) {
@@ -168,14 +182,20 @@ std::vector<StreamTrees::Option> StreamTrees::list_options(
            .cost = static_cast<float>(successor.cost * adjacency.estimator.get_load_factor())});
     }
     const Cost link_cost = add_costs(adjacency.estimator.get_loaded_cost(), offer.transit_penalty);
+    const bool is_counted = offer.listener_count > 0 && adjacency.neighbor == tree.parent &&
+                            environment_.now() < tree.carried_until;
+    const double share =
+        is_listener_ ? compute_listener_share(offer.listener_count - (is_counted ? 1 : 0)) : 1;
     const TreeHop hop{.receiver = to_short_id(table_.get_local_id()),
-                      .cost = static_cast<float>(link_cost)};
-    options.push_back({&adjacency, has_offer, extend_path(hop, offer.path)});
+                      .cost = static_cast<float>(
+                          link_cost - (1 - share) * adjacency.estimator.get_loaded_cost())};
+    options.push_back(
+        {&adjacency, has_offer, extend_path(hop, offer.path), static_cast<float>(link_cost)});
   }
   const Option* parent = find_parent(tree, options);
   const TreePath current_path = parent ? parent->path : TreePath{};
   float link_cost = kInfiniteCost;
-  for (const Option& option : options) link_cost = std::min(link_cost, option.path.front().cost);
+  for (const Option& option : options) link_cost = std::min(link_cost, option.link_cost);
   for (Option& option : options) {
     const PathEstimate estimate =
         evaluate_path(option.path, current_path, tree.viewer_count, parent ? tree.layer_count : 0);
@@ -228,6 +248,13 @@ std::optional<StreamTrees::Offer> StreamTrees::compute_offer(NodeId origin,
   hop.viewer_count = static_cast<float>(tree.viewer_count);
   hop.layer_count = tree.layer_count;
   return offer;
+}
+
+std::uint8_t StreamTrees::count_listeners(const Tree& tree) const {
+  const auto count = std::ranges::count_if(tree.offers, [&](const auto& item) {
+    return item.second.is_listener && item.second.parent == to_short_id(table_.get_local_id());
+  });
+  return std::min<std::ptrdiff_t>(count, kListenerFlag - 1);
 }
 
 void StreamTrees::remove_unused_trees() {

@@ -25,6 +25,7 @@ class StreamTrees {
   void mark_carried(StreamId stream, NodeId origin);
   void mark_watched(StreamId stream, NodeId origin);
   void set_demand(StreamId stream, NodeId origin, double viewer_count, unsigned layer_count);
+  void set_listener(bool is_listener) { is_listener_ = is_listener; }
   /// Removes unused trees, then appends this node's offers to a hello.
   void append_offers(Bytes& records);
 
@@ -39,6 +40,10 @@ class StreamTrees {
     ShortId parent = 0;
     /// See RouteTable::get_transit_penalty().
     Cost transit_penalty = 0;
+    /// The sender captures what its parent sends to other children.
+    bool is_listener = false;
+    /// How many of the sender's children do so.
+    std::uint8_t listener_count = 0;
   };
   struct Tree {
     boost::container::flat_map<Neighbor, Offer> offers;
@@ -54,6 +59,8 @@ class StreamTrees {
     const Adjacency* adjacency = nullptr;
     bool has_offer = false;
     TreePath path;
+    /// The cost of the first hop if no sibling shared it.
+    float link_cost = 0;
     double score = 0;  ///< Lower is better.
   };
 
@@ -66,12 +73,14 @@ class StreamTrees {
   const Option* find_parent(const Tree& tree, std::span<const Option> options) const;
   static const Option& find_cheapest(std::span<const Option> options);
   std::optional<Offer> compute_offer(NodeId origin, const Tree& tree) const;
+  std::uint8_t count_listeners(const Tree& tree) const;
   void remove_unused_trees();
 
   Environment& environment_;
   MessageLink& link_;
   const RouteTable& table_;
   std::map<TreeKey, Tree> trees_;
+  bool is_listener_ = false;
 };
 
 }  // namespace ridgecast::routing

@@ -146,6 +146,9 @@ struct Tuning {
   /// PathEstimate::shared_rate, since few viewers get top layers only beside a trunk.
   double min_saved_link_count = 0.5;
   double shared_rate_value = 0.5;
+  /// A node that captures pays a share of a link that falls, with the square of the parent's
+  /// listeners, to this one. It also replaces its parent for a saving of this many links.
+  double min_listener_share = 0.2;
   /// A link's rate grows with this power of its viewers, so one trunk costs less than two.
   double rate_exponent = 0.25;
   /// Each hop also counts this share of an unshared link. It limits a path's length, and with it

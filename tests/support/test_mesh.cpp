@@ -45,6 +45,15 @@ class TestMesh::Device final : public LinkDevice {
   }
   std::size_t get_broadcast_queue_depth() const override { return queue_depths_[kMulticastSocket]; }
   const LinkStatistics& get_statistics() override { return statistics_; }
+  void set_capture_filter(const std::optional<CaptureFilter>& filter) override {
+    capture_filter_ = filter;
+  }
+  void set_capture_handler(CaptureHandler&& handler) override { on_capture_ = std::move(handler); }
+  void capture_frame(LinkAddress sender, const Frame& frame) {
+    if (capture_filter_ && capture_filter_->accepts_sender(sender) &&
+        capture_filter_->accepts_fields(frame.get_fields()))
+      on_capture_(sender, kBroadcastAddress, frame);
+  }
   void set_channel(std::uint16_t channel_id, std::uint16_t width_mhz) {
     properties_.channel_id = channel_id;
     properties_.channel_width_mhz = width_mhz;
@@ -57,6 +66,8 @@ class TestMesh::Device final : public LinkDevice {
   LinkProperties properties_;
   LinkStatistics statistics_;
   std::array<std::size_t, kSocketCount> queue_depths_{};
+  std::optional<CaptureFilter> capture_filter_;
+  CaptureHandler on_capture_;
   Timer drain_timer_;
 };
 
@@ -77,6 +88,9 @@ struct TestMesh::Host {
   Device backbone;
   Device access;
   std::map<std::size_t, double> loss_by_neighbor;
+  /// Absent if the node has no monitor interface.
+  std::optional<double> capture_loss_ratio;
+  std::size_t sent_symbol_count = 0;
   std::optional<Node> node;
 };
 
@@ -120,6 +134,14 @@ void TestMesh::set_backbone_channel(std::size_t index, std::uint16_t channel_id,
   hosts_[index]->backbone.set_channel(channel_id, width_mhz);
 }
 
+void TestMesh::enable_capture(std::size_t index, double loss_ratio) {
+  hosts_[index]->capture_loss_ratio = loss_ratio;
+}
+
+void TestMesh::inject_captured_frame(std::size_t sender, std::size_t receiver, const Frame& frame) {
+  hosts_[receiver]->backbone.capture_frame(LinkAddress{sender}, frame);
+}
+
 void TestMesh::kill_node(std::size_t index) {
   Host& host = *hosts_[index];
   host.backbone.on_drained = host.access.on_drained = nullptr;
@@ -142,6 +164,10 @@ Node& TestMesh::get_node(std::size_t index) { return hosts_[index]->node.value()
 NodeConfig& TestMesh::get_config(std::size_t index) { return hosts_[index]->config; }
 
 MemoryStorage& TestMesh::get_storage(std::size_t index) { return hosts_[index]->storage; }
+
+std::size_t TestMesh::get_sent_symbol_count(std::size_t index) const {
+  return hosts_[index]->sent_symbol_count;
+}
 
 std::uint64_t TestMesh::get_counter(std::size_t index, std::string_view name) {
   return hosts_[index]->environment.counters.get_value(name);
@@ -199,16 +225,22 @@ bool TestMesh::is_access_link(std::size_t first, std::size_t second) const {
 
 void TestMesh::transmit_frame(std::size_t sender, bool is_access, LinkAddress destination,
                               const Frame& frame) {
+  if (!is_access && find_first_message_type(frame) == MessageType::block_symbol)
+    ++hosts_[sender]->sent_symbol_count;
   for (const auto& [receiver, loss_ratio] : hosts_[sender]->loss_by_neighbor) {
     const bool is_addressed =
         destination == kBroadcastAddress ? !drops_broadcasts : destination == LinkAddress{receiver};
-    if (!is_addressed || is_access_link(sender, receiver) != is_access ||
+    const std::optional<double> capture_loss_ratio = hosts_[receiver]->capture_loss_ratio;
+    const bool is_captured = !is_addressed && destination != kBroadcastAddress && !is_access &&
+                             capture_loss_ratio && random.draw_fraction() >= *capture_loss_ratio;
+    if (!(is_addressed || is_captured) || is_access_link(sender, receiver) != is_access ||
         random.draw_fraction() < loss_ratio)
       continue;
     Bytes wire;
     encode_frame(frame, wire);
     if (wire.size() > mtu || (frame_filter && !frame_filter(sender, receiver, wire))) continue;
-    transmissions_.push_back({scheduler.now() + link_delay, sender, receiver, std::move(wire)});
+    transmissions_.push_back(
+        {scheduler.now() + link_delay, sender, receiver, std::move(wire), is_captured});
     delivery_timer_.start_no_later_than(transmissions_.front().arrival);
   }
 }
@@ -219,7 +251,12 @@ void TestMesh::deliver_frames() {
     if (next.arrival > scheduler.now()) return delivery_timer_.start_at(next.arrival);
     Host& host = *hosts_[next.receiver];
     const FaceId face = is_access_link(next.sender, next.receiver) ? host.get_access_face() : 0;
-    if (host.node) host.node->on_bytes_received({face, LinkAddress{next.sender}}, next.wire);
+    if (!host.node) continue;
+    if (!next.is_captured) {
+      host.node->on_bytes_received({face, LinkAddress{next.sender}}, next.wire);
+    } else if (const std::optional<Frame> frame = decode_frame(next.wire)) {
+      inject_captured_frame(next.sender, next.receiver, *frame);
+    }
   }
 }
 

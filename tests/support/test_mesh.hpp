@@ -33,6 +33,12 @@ class TestMesh {
   /// Changes only what the node's backbone device reports. `frame_filter` decides what it hears.
   void set_backbone_channel(std::size_t index, std::uint16_t channel_id, std::uint16_t width_mhz);
 
+  /// Gives the node a monitor interface. It loses `loss_ratio` of its neighbours' unicasts to
+  /// others.
+  void enable_capture(std::size_t index, double loss_ratio = 0);
+  /// Passes `frame` to the monitor interface of `receiver`, as if `sender` had sent it to another.
+  void inject_captured_frame(std::size_t sender, std::size_t receiver, const Frame& frame);
+
   /// Cuts the node's power. Its operation handles must have been destroyed.
   void kill_node(std::size_t index);
   void start_node(std::size_t index);
@@ -40,6 +46,8 @@ class TestMesh {
   /// A change takes effect at the node's next start.
   NodeConfig& get_config(std::size_t index);
   MemoryStorage& get_storage(std::size_t index);
+  /// Returns how many symbols the node has passed to its backbone device.
+  std::size_t get_sent_symbol_count(std::size_t index) const;
   std::uint64_t get_counter(std::size_t index, std::string_view name);
   Identity create_publisher(std::string_view prefix = "/site");
 
@@ -85,6 +93,7 @@ class TestMesh {
     std::size_t sender;
     std::size_t receiver;
     Bytes wire;
+    bool is_captured = false;
   };
 
   bool is_access_link(std::size_t first, std::size_t second) const;

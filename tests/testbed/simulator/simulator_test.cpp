@@ -26,9 +26,10 @@ constexpr std::string_view kScenario = R"(
 History simulate_site(const ServiceFactory& start_service) {
   const std::filesystem::path directory =
       testing::TempDir() + "ridgecast-simulator-" + std::to_string(getpid());
-  run_simulation(build_site_plan(parse_scenario(kScenario)),
-                 {.output_directory = directory, .is_audit_enabled = false, .thread_count = 1},
-                 start_service);
+  RunOptions options{.output_directory = directory, .is_audit_enabled = false, .thread_count = 1};
+  // The forwarder would replace the tests' capture filters with its own.
+  options.strategy = "ridgecast-capture";
+  run_simulation(build_site_plan(parse_scenario(kScenario)), options, start_service);
   History history = load_history(directory);
   std::filesystem::remove_all(directory);
   return history;
