@@ -5,9 +5,11 @@
 #include <boost/asio/ip/multicast.hpp>
 #include <boost/asio/ip/v6_only.hpp>
 
+#include "runtime/capture_socket.hpp"
 #include "runtime/datagram_socket.hpp"
 #include "runtime/devices.hpp"
 #include "runtime/hostapd_client.hpp"
+#include "runtime/monitor_frame.hpp"
 #include "runtime/wireless_monitor.hpp"
 #include "runtime/wireless_statistics.hpp"
 
@@ -17,7 +19,6 @@ namespace {
 namespace ip = boost::asio::ip;
 
 constexpr Duration kInterfacePollInterval = 2s;
-constexpr std::uint64_t kLinkLocalPrefix = 0xfe80ULL << 48;
 
 ip::address_v6 make_address(std::uint64_t prefix, std::uint64_t identifier,
                             unsigned interface_index) {
@@ -101,6 +102,8 @@ class InterfaceDevice final : public HostDevice {
         config_(config),
         monitor_(context.loop, {std::bind_front(&InterfaceDevice::on_sample, this),
                                 std::bind_front(&InterfaceDevice::on_association_changed, this)}),
+        capture_socket_(get_context(), config.name,
+                        std::bind_front(&InterfaceDevice::on_frame_captured, this)),
         interface_timer_(context.loop.get_scheduler(), [this] { poll_interface(); }) {
     poll_interface();
   }
@@ -136,6 +139,7 @@ class InterfaceDevice final : public HostDevice {
     properties.mtu = std::min(state.mtu - kUdpOverhead, properties.mtu);
     set_properties(properties);
     state_ = state;
+    update_capture_rules();
     spdlog::info("interface {} is up", config_.name);
   }
 
@@ -191,6 +195,15 @@ class InterfaceDevice final : public HostDevice {
     return statistics_.get_slowdown(is_broadcast);
   }
 
+  void attach_capture_filter(const std::optional<CaptureFilter>& filter) override {
+    if (std::exchange(capture_filter_, filter) != filter) update_capture_rules();
+  }
+
+  void update_capture_rules() {
+    if (!capture_filter_) return capture_socket_.set_rules(std::nullopt);
+    capture_socket_.set_rules({{*capture_filter_, get_properties().local_address, config_.port}});
+  }
+
   std::optional<AccessPointId> read_access_point_id() const override {
     return hostapd_ ? hostapd_->get_access_point_id() : std::nullopt;
   }
@@ -219,6 +232,8 @@ class InterfaceDevice final : public HostDevice {
   WirelessMonitor monitor_;
   /// Absent until the interface is first seen to be an access point.
   std::optional<HostapdClient> hostapd_;
+  std::optional<CaptureFilter> capture_filter_;
+  CaptureSocket capture_socket_;
   Timer interface_timer_;
 };
 

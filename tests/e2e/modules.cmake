@@ -5,7 +5,7 @@
 
 # These run a QEMU guest, or programs with no real-time encoder and no browser.
 set(one_core_modules
-    bad_input custody export export_repeats export_versions fleet_systemd fleet_wifi
+    bad_input capture custody export export_repeats export_versions fleet_systemd fleet_wifi
     interface_loss issued_poles launcher local_site operator_commands provision provision_crowd
     provision_repeats provision_wifi radar random_sites retuning roaming run_results safety
     stolen_pole_certificate stored_archives stored_formats surveys test_runner wifi)

@@ -53,11 +53,13 @@ def read_queue_parameters(radio: int) -> list[list[int]]:
 class WifiProbe:
     """Runs tests/wifi_probe on an interface of `node`."""
 
-    def __init__(self, node: str, interface: str) -> None:
+    def __init__(self, node: str, interface: str, command_prefix: str = "") -> None:
         program = BIN.parent / "test-bin/wifi_probe"
         # A pole under systemd has its own /run, which holds hostapd's socket.
         run_path = Path(node, "run").absolute()
-        script = f'[ ! -d "{run_path}" ] || mount --bind "{run_path}" /run; exec "$0" "$1"'
+        script = f"""[ ! -d "{run_path}" ] || mount --bind "{run_path}" /run
+            exec {command_prefix} "$0" "$1"
+            """
         self.process = subprocess.Popen(
             ["nsenter", f"--net=/run/netns/{node}", "unshare", "--mount"]
             + ["sh", "-c", script, str(program), interface],
@@ -65,7 +67,8 @@ class WifiProbe:
             stdout=subprocess.PIPE,
             text=True,
         )
-        self.wait_for_value("bssid")
+        if not interface.startswith("mesh"):
+            self.wait_for_value("bssid")
 
     def wait_for_value(self, key: str) -> object:
         """Returns that member of the device's state once it is neither zero nor empty."""

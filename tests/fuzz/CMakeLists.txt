@@ -1,7 +1,7 @@
 # scripts/fuzz sets RIDGECAST_FUZZ. Without it, each target runs a fixed sample as a unit test.
 option(RIDGECAST_FUZZ "Link the fuzz targets with libFuzzer" OFF)
 
-foreach(name tlv link_frame node routing manifest vp9 signed_mp4 custody fleet gateway)
+foreach(name tlv link_frame monitor_frame node routing manifest vp9 signed_mp4 custody fleet gateway)
   add_executable(fuzz_${name} ${name}_target.cpp)
   target_link_libraries(fuzz_${name} PRIVATE ridgecast_fleet ridgecast_test_mesh ridgecast_media_format)
   set_target_properties(fuzz_${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY
@@ -16,3 +16,4 @@ foreach(name tlv link_frame node routing manifest vp9 signed_mp4 custody fleet g
   endif()
 endforeach()
 target_link_libraries(fuzz_gateway PRIVATE ridgecast_daemon)
+target_link_libraries(fuzz_monitor_frame PRIVATE ridgecast_runtime)

@@ -88,10 +88,16 @@ run_backbone() {
   fi
   check_radio 'mesh point'
   # The old interface may still signal a channel switch, which prevents peering.
-  [ ! -e "/sys/class/net/$1" ] || iw dev "$1" del
+  for name in "$1-monitor" "$1"; do
+    [ ! -e "/sys/class/net/$name" ] || iw dev "$name" del
+  done
   # The radio.conf of an earlier release has no RTS threshold.
   create_interface "$1" mp "${setting_rts_threshold:-500}"
   ip link set "$1" up
+  # ridgecastd overhears its neighbours' unicasts there. The interface follows the mesh's channel.
+  { iw phy "$radio" interface add "$1-monitor" type monitor flags none &&
+    ip link set "$1-monitor" up; } ||
+    echo "radio $radio has no monitor interface beside $1, so this pole overhears nothing"
   exec ridgecast-pole run-mesh "$1" --mesh-id "$mesh_id" --channel "$setting_channel" \
     --power "$setting_power_dbm" --threshold "$setting_threshold_dbm" \
     --search-channels "$setting_search_channels" --min-routes "$setting_min_route_count" \
