@@ -73,7 +73,8 @@ void print_status(const StatusOptions& options) {
                           {"TUNNEL", "/properties/is_point_to_point"},
                           {"MBPS", "/properties/unicast_mbps"},
                           {"ATTEMPTS", "/attempt_count"},
-                          {"FAILURES", "/failure_count"}});
+                          {"FAILURES", "/failure_count"},
+                          {"CAPTURED/S", "/capture_rate"}});
   text += format_section("Neighbours", status.at("neighbors"),
                          {{"LABEL", "/label"},
                           {"ID", "/id"},

@@ -52,8 +52,8 @@ BOOST_DESCRIBE_STRUCT(TransportUsage, (),
                       (pending_count, pending_bytes, pending_peak_count, pending_peak_bytes,
                        cache_bytes, requested_bytes, hit_bytes, viewer_count))
 BOOST_DESCRIBE_STRUCT(NodeStatus::Face, (),
-                      (properties, busy_time, attempt_count, failure_count, min_link_mbps,
-                       dtim_period, last_beacon_time))
+                      (properties, busy_time, attempt_count, failure_count, capture_rate,
+                       min_link_mbps, dtim_period, last_beacon_time))
 BOOST_DESCRIBE_STRUCT(NodeStatus, (),
                       (role, id, label, site_prefix, site_time, is_ready, battery_level, faces,
                        neighbors, routes, usage, pending_limit, cache_limit_bytes,

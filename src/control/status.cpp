@@ -15,7 +15,9 @@ NodeStatus::Face collect_face_status(LinkLayer& link, FaceId face) {
       status.min_link_mbps =
           std::min(station.link_mbps, status.min_link_mbps.value_or(station.link_mbps));
   }
-  if (const auto schedule = link.get_face(face).get_device().get_beacon_schedule()) {
+  const LinkDevice& device = link.get_face(face).get_device();
+  status.capture_rate = device.get_capture_rate();
+  if (const auto schedule = device.get_beacon_schedule()) {
     status.dtim_period = schedule->period;
     status.last_beacon_time = schedule->last_beacon.time_since_epoch();
   }

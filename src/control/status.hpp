@@ -12,6 +12,8 @@ struct NodeStatus {
     /// Unicast transmissions to all stations, and those that were not acknowledged.
     std::uint64_t attempt_count = 0;
     std::uint64_t failure_count = 0;
+    /// The unicasts between other nodes that the radio has lately captured in a second.
+    double capture_rate = 0;
     /// The lowest rate of any station, where the driver reports rates.
     std::optional<double> min_link_mbps;
     /// Present while sleeping stations delay broadcasts: the time between DTIM beacons, and the

@@ -8,6 +8,8 @@
 namespace ridgecast {
 namespace {
 
+/// The capture rate is that of the last complete period, which holds two segments of each feed.
+constexpr Duration kCaptureRatePeriod = 4s;
 /// An idle link may send this much transmission time at once. It also absorbs late timers.
 constexpr Duration kBurstAllowance = 1ms;
 constexpr Duration kMinPollInterval = 1ms;
@@ -63,6 +65,21 @@ void SocketDevice::set_capture_filter(const std::optional<CaptureFilter>& filter
   std::optional<CaptureFilter> widened = filter;
   if (widened) widened->widen_to_limits();
   kernel_.attach_capture_filter(widened);
+}
+
+double SocketDevice::get_capture_rate() const {
+  const std::int64_t age =
+      scheduler_.now().time_since_epoch() / kCaptureRatePeriod - capture_period_index_;
+  return age > 1 ? 0 : capture_counts_[1 - age] / to_seconds(kCaptureRatePeriod);
+}
+
+void SocketDevice::on_frame_captured(LinkAddress sender, LinkAddress addressee,
+                                     const Frame& frame) {
+  const std::int64_t index = scheduler_.now().time_since_epoch() / kCaptureRatePeriod;
+  if (const std::int64_t age = index - std::exchange(capture_period_index_, index); age > 0)
+    capture_counts_ = {0, age == 1 ? capture_counts_[0] : 0};
+  ++capture_counts_[0];
+  if (capture_handler_) capture_handler_(sender, addressee, frame);
 }
 
 void SocketDevice::on_bytes_captured(LinkAddress sender, LinkAddress addressee, ByteSpan wire) {

@@ -36,6 +36,7 @@ class SocketDevice : public LinkDevice {
   void set_capture_handler(CaptureHandler&& handler) final {
     capture_handler_ = std::move(handler);
   }
+  double get_capture_rate() const final;
 
   std::optional<AccessPointId> get_access_point_id() const final {
     return kernel_.read_access_point_id();
@@ -63,9 +64,7 @@ class SocketDevice : public LinkDevice {
   /// The kernel has queued SO_WIFI_STATUS reports. Until the first call, the device only polls.
   void on_transmit_status();
   /// A frame has passed the capture filter.
-  void on_frame_captured(LinkAddress sender, LinkAddress addressee, const Frame& frame) {
-    if (capture_handler_) capture_handler_(sender, addressee, frame);
-  }
+  void on_frame_captured(LinkAddress sender, LinkAddress addressee, const Frame& frame);
   /// Decodes `wire` first, and counts a drop if it is malformed.
   void on_bytes_captured(LinkAddress sender, LinkAddress addressee, ByteSpan wire);
   /// hostapd has reported `event`. The disassociation of an unknown station is ignored.
@@ -115,6 +114,9 @@ class SocketDevice : public LinkDevice {
   StationEventHandler station_event_handler_;
   BeaconReportHandler beacon_report_handler_;
   CaptureHandler capture_handler_;
+  /// The frames captured in the period `capture_period_index_`, and in the one before it.
+  std::array<std::uint32_t, 2> capture_counts_{};
+  std::int64_t capture_period_index_ = 0;
   Timer poll_timer_;
 };
 

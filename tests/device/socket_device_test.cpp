@@ -87,6 +87,24 @@ class SocketDeviceTest : public testing::Test, DeviceKernel {
 };
 
 // The expected rates are those of ns-3 in docs/radio-model.md.
+TEST_F(SocketDeviceTest, ReportsTheCaptureRateOfTheLastCompletePeriod) {
+  const auto capture_frames = [&](int count, Duration interval) {
+    for (; count > 0; --count) {
+      device.on_frame_captured(kStation, kSleepingStation, {});
+      run_for(interval);
+    }
+  };
+  EXPECT_EQ(device.get_capture_rate(), 0);
+  capture_frames(800, 10ms);
+  EXPECT_EQ(device.get_capture_rate(), 100);
+  capture_frames(350, 20ms);
+  EXPECT_EQ(device.get_capture_rate(), 50);
+  run_for(4s);
+  EXPECT_EQ(device.get_capture_rate(), 0);
+  capture_frames(1, 0s);
+  EXPECT_EQ(device.get_capture_rate(), 0);
+}
+
 TEST_F(SocketDeviceTest, RadioWithoutBacklogRunsAtTheGoodputOfWifi) {
   has_backlog = false;
   EXPECT_NEAR(measure_goodput_mbps(kStation), 132.4, 3);
