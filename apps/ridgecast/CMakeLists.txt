@@ -5,7 +5,7 @@ ridgecast_install_target(ridgecast)
 
 target_link_libraries(ridgecast PRIVATE ridgecast_daemon ridgecast_planner ridgecast_provision)
 target_link_libraries(ridgecast PRIVATE ridgecast_report)
-target_link_libraries(ridgecast PRIVATE ridgecast_media_transfer)
+target_link_libraries(ridgecast PRIVATE ridgecast_lineup_csv ridgecast_media_transfer)
 target_link_libraries(ridgecast PRIVATE ridgecast_simulator ridgecast_emulator ridgecast_footage)
 pkg_check_modules(QRCODEGEN REQUIRED IMPORTED_TARGET qrcodegencpp)
 target_link_libraries(ridgecast PRIVATE PkgConfig::QRCODEGEN)

@@ -1,4 +1,5 @@
 #include "name_lookup.hpp"
+#include "set_export.hpp"
 #include "site_archive.hpp"
 #include "subcommands.hpp"
 
@@ -7,9 +8,11 @@ namespace {
 
 struct ExportOptions : DownloadOptions {
   bool is_whole_site = false;
+  bool is_by_set = false;
 };
 
 void run_export(const ExportOptions& options) {
+  if (options.is_by_set) return export_sets(options);
   if (options.is_whole_site) return archive_site(options);
   if (options.name.empty()) throw_invalid_input("NAME or --all is required");
   const ndn::Name name = get_or_throw(ndn::Name::parse_uri(options.name));
@@ -38,6 +41,10 @@ void add_export_command(CLI::App& app) {
   command.get_option("NAME")->required(false);
   command.add_flag("--all", options.is_whole_site,
                    "Save all video, or that under the prefix NAME, in the directory --output");
+  command
+      .add_flag("--sets", options.is_by_set,
+                "Save each past set of the line-up, or of the feed NAME, in the directory --output")
+      ->excludes("--all");
 }
 
 }  // namespace ridgecast::cli

@@ -16,6 +16,7 @@ int main(int argc, char** argv) {
   add_trace_command(app);
   add_announce_command(app);
   add_safety_command(app);
+  add_lineup_command(app);
   add_withdraw_command(app);
   add_restore_command(app);
   add_revoke_command(app);

@@ -73,6 +73,7 @@ void RequestHandler::dispatch_request(Message& request) {
       {"find_version_history", &RequestHandler::find_version_history},
       {"find_time_setting", &RequestHandler::find_time_setting},
       {"list_announcements", &RequestHandler::list_announcements},
+      {"get_site_document", &RequestHandler::get_site_document},
       {"get_first_segment", &RequestHandler::get_first_segment},
       {"get_status", &RequestHandler::get_status},
       {"trace_name", &RequestHandler::trace_name},
@@ -272,6 +273,15 @@ void RequestHandler::list_announcements(Message& /*request*/) {
   for (const Announcement& announcement : node_.get_directory().list_announcements())
     announcements.emplace_back(announcement)["area"] = announcement.area.format_text();
   send_result(announcements);
+}
+
+void RequestHandler::get_site_document(Message& request) {
+  if (node_.get_config().role == NodeRole::phone)
+    throw_invalid_input("a phone holds no line-up; connect to a pole or a publisher");
+  const ShowDocument document = find_site_document(
+      get_ready_directory(), request.header.at("is_logo") ? ShowKind::logo : ShowKind::lineup);
+  const std::vector<Bytes> attachments{{document.content.begin(), document.content.end()}};
+  send_result({{"subject", document.subject}, {"sequence", document.sequence}}, attachments);
 }
 
 void RequestHandler::get_first_segment(Message& request) {

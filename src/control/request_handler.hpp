@@ -44,6 +44,7 @@ class RequestHandler final : private SessionObserver {
   void is_version_withdrawn(Message& request);
   void find_version_history(Message& request);
   void find_time_setting(Message& request);
+  void get_site_document(Message& request);
   void list_announcements(Message& request);
   void get_first_segment(Message& request);
   void get_status(Message& request);

@@ -358,6 +358,11 @@ SegmentNumber Directory::get_playback_start(const Stream& stream) const {
                                 std::max(stream.segment_count.value_or(kAnySegment), 1U) - 1);
 }
 
+ShowDocument find_site_document(const Directory& directory, ShowKind kind) {
+  const std::vector<ShowDocument> documents = directory.list_show_documents(kind);
+  return documents.empty() ? ShowDocument{} : documents.front();
+}
+
 std::unique_ptr<Directory> create_directory(Environment& environment, MessageLink& link,
                                             Router& router, TrustStore& trust, NodeRole role,
                                             bool is_sharing, SiteTime node_not_after) {

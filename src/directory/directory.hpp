@@ -223,6 +223,9 @@ class Directory {
   virtual void add_custody_listener(std::function<void(StreamId)> listener) = 0;
 };
 
+/// Returns the document of `kind` whose subject is the site. Its content is empty if there is none.
+ShowDocument find_site_document(const Directory& directory, ShowKind kind);
+
 /// A phone answers the queries of other phones only if `is_sharing` is true. `node_not_after` is
 /// the end of the node's own certificate.
 std::unique_ptr<Directory> create_directory(Environment& environment, MessageLink& link,

@@ -136,9 +136,11 @@ bool can_sign_show_part(const ShowPart& part, const Certificate& signer) {
     return part.count == 1 && offer && signer.can_publish(offer->replay);
   }
   const auto scope = get_crew_scope(signer);
-  if (signer.role == KeyRole::site || scope == CrewScope::director) return true;
-  return part.kind == ShowKind::screen && scope == CrewScope::screen &&
-         part.subject == make_screen_subject(get_site_prefix(signer), signer.public_key.get_id());
+  if (part.kind != ShowKind::screen)
+    return signer.role == KeyRole::site && part.subject == signer.prefix;
+  return scope == CrewScope::director ||
+         (scope == CrewScope::screen &&
+          part.subject == make_screen_subject(get_site_prefix(signer), signer.public_key.get_id()));
 }
 
 std::optional<DecodedRecord::Body> read_body(const ndn::Name& name, ByteReader& content) {

@@ -16,6 +16,7 @@ namespace ridgecast::gateway {
 namespace {
 
 constexpr std::string_view kFaultsPath = "/api/operator/faults";
+constexpr std::string_view kLineupPath = "/api/lineup";
 
 class NdnSession final : public http::WebSocketSession {
  public:
@@ -118,6 +119,8 @@ void Gateway::route_request(http::Exchange& exchange) {
   }
   if (strip_directory(path, "/api/operator")) return route_operator_request(exchange, path);
   if (path == "/api/catalog") return catalog_routes_.serve_catalog(exchange);
+  if (path.starts_with(kLineupPath))
+    return lineup_routes_.serve_path(exchange, path.substr(kLineupPath.size()));
   if (path == "/api/site") return serve_site_description(exchange);
   if (path == "/api/captive-portal" && !config_.player_url.empty()) {
     return exchange.send_response(describe_portal(config_.player_url));

@@ -4,6 +4,7 @@
 #include "gateway/fetch_limited_players.hpp"
 #include "gateway/hls_routes.hpp"
 #include "gateway/http/server.hpp"
+#include "gateway/lineup_routes.hpp"
 #include "gateway/playout/page_session.hpp"
 #include "gateway/playout/playout_service.hpp"
 #include "gateway/static_files.hpp"
@@ -40,6 +41,7 @@ class Gateway {
   MediaFiles media_files_;
   PlayoutService playout_;
   CatalogRoutes catalog_routes_;
+  LineupRoutes lineup_routes_{node_.get_directory()};
   HlsSessions hls_sessions_;
   FetchLimitedPlayers players_;
   HlsRoutes hls_routes_;

@@ -68,12 +68,25 @@ TEST_F(ShowDocumentTest, ADocumentReplacesAnotherOnlyOnceItIsCompleteAndSurvives
 }
 
 TEST_F(ShowDocumentTest, ARevocationRestoresTheDocumentOfAnotherSigner) {
-  const Identity director = enrol_device(CrewScope::director);
-  publish_records(sign_lineup(1, "site", mesh_.site), mesh_.site);
-  publish_records(sign_lineup(UINT64_MAX, "stolen", director), director);
-  EXPECT_THAT(list_lineups(), ElementsAre("stolen"));
-  publish_records(std::array{sign_revocation({director.get_id()}, mesh_.site).value()}, mesh_.site);
-  EXPECT_THAT(list_lineups(), ElementsAre("site"));
+  const ndn::Name subject = make_screen_subject(site_prefix_, NodeId{1});
+  const auto publish_document = [&](std::uint64_t sequence) {
+    const Identity director = enrol_device(CrewScope::director);
+    publish_records(sign_show_document(ShowKind::screen, subject, sequence, {}, director).value(),
+                    director);
+    return director.get_id();
+  };
+  const auto get_sequence = [&] {
+    return mesh_.get_node(nodes_.back())
+        .get_directory()
+        .list_show_documents(ShowKind::screen)
+        .at(0)
+        .sequence;
+  };
+  const NodeId stolen_key = publish_document(UINT64_MAX);
+  publish_document(1);
+  EXPECT_EQ(get_sequence(), UINT64_MAX);
+  publish_records(std::array{sign_revocation({stolen_key}, mesh_.site).value()}, mesh_.site);
+  EXPECT_EQ(get_sequence(), 1);
 }
 
 TEST_F(ShowDocumentTest, EachScopeSignsOnlyItsOwnRecords) {
@@ -103,8 +116,7 @@ TEST_F(ShowDocumentTest, EachScopeSignsOnlyItsOwnRecords) {
   EXPECT_THAT(list_allowed_records(*mesh_.get_config(nodes_[1]).identity), IsEmpty());
   EXPECT_THAT(list_allowed_records(enrol_device(CrewScope::safety)),
               ElementsAre("announcement", "clearance"));
-  EXPECT_THAT(list_allowed_records(enrol_device(CrewScope::director)),
-              ElementsAre("lineup", "screen"));
+  EXPECT_THAT(list_allowed_records(enrol_device(CrewScope::director)), ElementsAre("screen"));
   EXPECT_THAT(list_allowed_records(screen), ElementsAre("screen"));
   EXPECT_THAT(list_allowed_records(enrol_device(CrewScope::screen)), IsEmpty());
 }

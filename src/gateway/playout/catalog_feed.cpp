@@ -72,6 +72,11 @@ Json CatalogFeed::check_stages() {
 void CatalogFeed::update_catalog(const CatalogPage& replays) {
   Json message{
       {"type", "catalog"}, {"stages", check_stages()}, {"replays", summarize_page(replays)}};
+  if (const ShowDocument lineup = find_site_document(directory_, ShowKind::lineup);
+      !lineup.content.empty()) {
+    message["lineup"] = fmt::format("{:x}.{:x}", lineup.sequence,
+                                    find_site_document(directory_, ShowKind::logo).sequence);
+  }
   const std::string content = format_json(message);
   boost::crc_32_type checksum;
   checksum.process_bytes(content.data(), content.size());

@@ -6,6 +6,7 @@ import { useObservable } from "../common/observable";
 import { tappedCard } from "../common/tapped_card";
 import { copies } from "../copies/copy_store";
 import { listSavedStreams } from "../copies/saved_streams";
+import { FullLineup, NowAndNext } from "./lineup";
 import { StorageNote } from "./saved_videos";
 import { Thumbnail } from "./thumbnail";
 
@@ -50,6 +51,7 @@ function StreamCard(props: StreamCardProps) {
       </div>
       <div>
         <h3>{formatTitle(stream)}</h3>
+        {isOnAir(stream) && <NowAndNext feed={stream.name} />}
         {!isOnAir(stream) && <p class="secondary">{describeStream(props)}</p>}
       </div>
     </a>
@@ -147,6 +149,7 @@ export function Catalog({ selectedName }: { selectedName?: string }) {
       {catalog && <h2>Live now</h2>}
       <div class="stages">{liveStages?.map(renderCard)}</div>
       {liveStages?.length === 0 && <p class="secondary">No stage is live right now.</p>}
+      <FullLineup />
       {catalog && <h2>Newest replays</h2>}
       <div class="replays">{replays?.streams.map(renderCard)}</div>
       {replays?.total_count === 0 && <p class="secondary">No replays yet.</p>}

@@ -2,27 +2,36 @@ import "../common/base.css";
 import { render } from "preact";
 import { getChannel } from "../channel/channel";
 import { Header } from "../common/header";
+import { useObservable } from "../common/observable";
 import { startSharing } from "../copies/copy_sharing";
 import { canDecodeNatively } from "../playback/decoder_probe";
 import { Announcements } from "../player/announcements";
 import { Player } from "../player/player";
 import { Catalog } from "./catalog";
+import { followLineup, NowAndNext, upcomingLineup } from "./lineup";
 import { SharingSwitch } from "./saved_videos";
 import "./attendee.css";
 
-function AttendeePage({ name }: { name?: string }) {
+/** As with thumbnails, none is downloaded while a video is open. */
+let logo: string | undefined;
+
+function AttendeePage({ name, startPosition }: { name?: string; startPosition?: number }) {
+  const lineup = useObservable(upcomingLineup);
+  if (!name) logo = lineup?.logo;
   return (
     <div class={name && "watching"}>
-      <Header>
+      <Header title={lineup?.festival} logo={logo}>
         <SharingSwitch />
       </Header>
       <main>
         {!name && <Announcements />}
         {name ? (
-          <Player key={name} name={name} />
+          <Player key={`${name} ${startPosition}`} {...{ name, startPosition }}>
+            <NowAndNext feed={name} canRewind />
+          </Player>
         ) : (
           <section class="hero">
-            <h1>Every stage, wherever you stand.</h1>
+            <h1 dir="auto">{lineup?.festival || "Every stage, wherever you stand."}</h1>
             <p>Tap a stage or a replay to watch. No internet needed.</p>
           </section>
         )}
@@ -32,15 +41,24 @@ function AttendeePage({ name }: { name?: string }) {
   );
 }
 
-/** The URL fragment is the NDN name to play. Apps that share a link may append a query to it. */
+/** The URL fragment is the NDN name to play, and a query: `t=SECONDS`, or what a sharing app adds. */
 function renderPage(): void {
   const name = location.hash.startsWith("#/") ? location.hash.slice(1).split("?")[0] : undefined;
-  render(<AttendeePage name={name?.replace(/(.)\/$/, "$1")} />, document.body);
+  const time = /[?&]t=(\d{1,7})(&|$)/.exec(location.hash)?.[1];
+  render(
+    <AttendeePage
+      name={name?.replace(/(.)\/$/, "$1")}
+      startPosition={time ? Number(time) : undefined}
+    />,
+    document.body,
+  );
 }
 
 addEventListener("hashchange", renderPage);
 renderPage();
 startSharing(getChannel());
+followLineup();
+upcomingLineup.addListener((lineup) => (document.title = lineup?.festival || "Ridgecast"));
 // The probe has finished by the time of the first tap.
 void canDecodeNatively();
 // Browsers install a web app only under HTTPS. A failed registration is repeated at the next visit.

@@ -22,6 +22,8 @@ export interface CatalogMessage {
   tag: string;
   stages: CatalogPage;
   replays: CatalogPage;
+  /** Changes with the line-up and the logo. Absent if the site has no line-up. */
+  lineup?: string;
 }
 
 export interface Announcement {

@@ -1,12 +1,18 @@
 import type { ComponentChildren } from "preact";
 import logoUrl from "./logo.svg";
 
-export function Header({ children }: { children?: ComponentChildren }) {
+interface HeaderProps {
+  title?: string;
+  logo?: string;
+  children?: ComponentChildren;
+}
+
+export function Header({ title, logo, children }: HeaderProps) {
   return (
     <header class="header">
       <a class="brand" href="/#">
-        <img src={logoUrl} alt="" width="28" height="28" />
-        Ridgecast
+        <img src={logo ?? logoUrl} alt="" height="28" />
+        <bdi>{title || "Ridgecast"}</bdi>
       </a>
       {children}
     </header>

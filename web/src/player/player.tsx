@@ -64,13 +64,25 @@ export function Viewport(props: { playback?: Playback; children?: ComponentChild
   );
 }
 
-export function Player({ name }: { name: string }) {
+interface PlayerProps {
+  name: string;
+  /** In seconds. By default the pole chooses. */
+  startPosition?: number;
+  /** They follow the title. */
+  children?: ComponentChildren;
+}
+
+export function Player({ name, startPosition, children }: PlayerProps) {
   const [replayName, setReplayName] = useState<string>();
   const playback = useSession(replayName ?? name);
   const phase = playback?.status.phase ?? "loading";
   useEffect(() => {
     if (FINAL_PHASES.includes(phase)) setReplayName(undefined);
   }, [phase]);
+  const hasStream = !!playback?.status.stream;
+  useLayoutEffect(() => {
+    if (hasStream && startPosition !== undefined) playback.session.seekTo(startPosition);
+  }, [hasStream]);
   return (
     <section class="player" data-phase={phase}>
       <Viewport playback={playback}>
@@ -81,7 +93,10 @@ export function Player({ name }: { name: string }) {
           </button>
         )}
       </Viewport>
-      <div class="caption">{playback && <Caption {...playback} name={replayName ?? name} />}</div>
+      <div class="caption">
+        {playback && <Caption {...playback} name={replayName ?? name} />}
+        {!replayName && children}
+      </div>
     </section>
   );
 }

@@ -1,0 +1,124 @@
+#include "set_export.hpp"
+
+#include <fmt/format.h>
+
+#include <boost/algorithm/string/case_conv.hpp>
+
+#include "control/json.hpp"
+#include "lineup/csv/lineup_csv.hpp"
+#include "lineup_client.hpp"
+#include "runtime/wall_clock.hpp"
+
+namespace ridgecast::cli {
+namespace {
+
+/// Returns `text` as part of a file name that Linux, macOS and Windows accept.
+std::string to_file_name_part(std::string text, std::size_t max_size) {
+  std::ranges::replace_if(
+      text,
+      [](unsigned char byte) {
+        return byte < ' ' || std::string_view(R"(/\:*?"<>|)").find(byte) != std::string_view::npos;
+      },
+      '_');
+  constexpr unsigned kContinuationMask = 0xc0, kContinuationBits = 0x80;
+  while (max_size < text.size() && max_size > 0 &&
+         (static_cast<unsigned char>(text[max_size]) & kContinuationMask) == kContinuationBits)
+    --max_size;
+  return text.substr(0, max_size);
+}
+
+/// Returns a name that is not in `used_names`, also on a file system that ignores case.
+std::string choose_file_name(const LineupSet& set, const LineupStage& stage,
+                             const date::time_zone& zone, std::set<std::string>& used_names) {
+  const std::string stem =
+      fmt::format("{} {} ({})", format_local_time(set.start, zone, "%F %H%M"),
+                  to_file_name_part(set.act, 140), to_file_name_part(stage.title, 60));
+  std::string name = stem;
+  for (int number = 2; !used_names.insert(boost::to_lower_copy(name)).second; ++number)
+    name = fmt::format("{} {}", stem, number);
+  return name;
+}
+
+media::NameSelection select_set(control::Client& client, const LineupSet& set,
+                                const ndn::Name& feed) {
+  media::NameSelection selection;
+  for (const SetRecording& recording : locate_set(set, media::list_feed_versions(client, feed))) {
+    media::Selection part = media::select_version(client, recording.stream);
+    const SegmentNumber first = recording.start / kSegmentDuration;
+    const SegmentNumber end = (recording.end + kSegmentDuration - 1us) / kSegmentDuration;
+    part.is_end_unknown &= end > part.segments.get_end();
+    part.expired_count = std::min(part.segments.first, end) - std::min(part.segments.first, first);
+    part.requested_end = std::min(part.requested_end, end);
+    part.segments = part.segments.select_subrange(first, end);
+    if (part.segments.count > 0 || part.is_end_unknown) selection.parts.push_back(std::move(part));
+  }
+  if (selection.parts.empty()) throw Failure(ErrorCode::not_found, "no recording is available");
+  return selection;
+}
+
+}  // namespace
+
+void export_sets(const DownloadOptions& options) {
+  // A version's date has a resolution of a second, and its last segment takes time to publish.
+  constexpr Duration kRecordingTolerance = 3 * kSegmentDuration;
+  control::Client client(options.socket_path);
+  const auto coverage_error = client.check_directory_coverage(options.spare_pole_count);
+  const Lineup lineup = fetch_lineup(client);
+  const date::time_zone& zone = locate_time_zone(lineup.time_zone);
+  const ndn::Name prefix =
+      get_or_throw(ndn::Name::parse_uri(options.name.empty() ? "/" : options.name));
+  const std::vector<StreamPtr> feeds = fetch_feeds(client);
+  media::Downloader downloader(options.make_download_settings());
+  std::set<std::string> used_names;
+  Json files = Json::array();
+  Json failures = Json::array();
+  bool is_complete = !coverage_error;
+  for (const LineupStage& stage : lineup.stages) {
+    const auto feed = find_stage_feed(stage, feeds);
+    if (!feed && prefix.empty())
+      fmt::print(stderr, "Skipped {:?}: no feed matches it\n", stage.title);
+    for (const LineupSet& set : stage.sets) {
+      DownloadOptions file_options = options;
+      file_options.video_path /=
+          choose_file_name(set, stage, zone, used_names) +
+          (options.encoding == media::VideoEncoding::stored ? ".mkv" : ".mp4");
+      const std::filesystem::path& path = file_options.video_path;
+      if (!feed || !prefix.is_prefix_of(*feed) || set.end + kRecordingTolerance > read_wall_clock())
+        continue;
+      if (exists(path) && !std::filesystem::exists(path.string() + ".partial") &&
+          options.replacement != media::Replacement::any_file) {
+        files.push_back({{"path", path}, {"act", set.act}, {"is_kept", true}});
+        continue;
+      }
+      try {
+        const media::NameSelection selection = select_set(client, set, *feed);
+        create_directories(options.video_path);
+        const media::DownloadReport report = write_selections(selection, file_options, downloader);
+        fmt::print(stderr, "{}\n", report.format_text(path));
+        const Duration unrecorded_time =
+            set.end - set.start - media::sum_durations(selection.parts);
+        if (unrecorded_time > kRecordingTolerance)
+          fmt::print(stderr, "warning: no recording covers {} s of that set\n",
+                     unrecorded_time / 1s);
+        files.push_back(report.to_json());
+        files.back().update({{"path", path}, {"act", set.act}, {"is_kept", false}});
+        is_complete &= report.is_complete();
+      } catch (const Failure& failure) {
+        if (failure.get_code() == ErrorCode::storage_failure) throw;
+        fmt::print(stderr, "Skipped {}: {}\n", path.filename().string(), failure.what());
+        failures.push_back({{"path", path}, {"act", set.act}, {"message", failure.what()}});
+        is_complete = false;
+      }
+    }
+  }
+  if (files.empty() && failures.empty())
+    throw Failure(ErrorCode::not_found,
+                  "no set with a feed has ended; see 'ridgecast lineup show'");
+  if (coverage_error) fmt::print(stderr, "warning: {}\n", *coverage_error);
+  options.print_result({{"files", files}, {"failures", failures}, {"is_complete", is_complete}},
+                       fmt::format("{} has {} sets; {} were skipped.", options.video_path.string(),
+                                   files.size(), failures.size()));
+  if (!is_complete) throw CLI::RuntimeError(kExitIncomplete);
+}
+
+}  // namespace ridgecast::cli

@@ -1,0 +1,2 @@
+add_subdirectory(csv)
+ridgecast_add_module(lineup ridgecast_base ridgecast_content ridgecast_control ridgecast_directory)
