@@ -9,6 +9,7 @@ target_link_libraries(ridgecast PRIVATE ridgecast_lineup_csv ridgecast_media_tra
 target_link_libraries(ridgecast PRIVATE ridgecast_simulator ridgecast_emulator ridgecast_footage)
 pkg_check_modules(QRCODEGEN REQUIRED IMPORTED_TARGET qrcodegencpp)
 target_link_libraries(ridgecast PRIVATE PkgConfig::QRCODEGEN)
+target_link_libraries(ridgecast PRIVATE ridgecast_crowd)
 if(NOT RIDGECAST_SANITIZE)
   pkg_check_modules(JEMALLOC REQUIRED IMPORTED_TARGET jemalloc)
   target_link_libraries(ridgecast PRIVATE PkgConfig::JEMALLOC)

@@ -11,18 +11,6 @@
 namespace ridgecast::cli {
 namespace {
 
-testbed::SitePlan load_plan(const ScenarioOptions& options) {
-  testbed::Scenario scenario = testbed::load_scenario(options.scenario_path, options.overrides);
-  if (scenario.survey) print_warnings(scenario.survey->warnings);
-  scenario.settings.seed = options.seed.value_or(scenario.settings.seed);
-  testbed::SitePlan plan = testbed::build_site_plan(scenario, options.audience_scale);
-  Progress progress;
-  testbed::encode_footage(plan, [&](const std::string& path, double completed, double total) {
-    progress.show_fraction("Encoding " + path, completed, total);
-  });
-  return plan;
-}
-
 void run_plan(const testbed::SitePlan& plan, testbed::RunOptions options,
               const ScenarioDriver& driver) {
   Progress progress;
@@ -86,6 +74,10 @@ void add_scenario_options(CLI::App& command, ScenarioOptions& options) {
                   "Publish only the first N layers or renditions")
       ->check(CLI::Range(1, 4));
   command
+      .add_option("--footage", options.footage_path,
+                  "The video of each camera and clip that has no input")
+      ->check(CLI::ExistingFile);
+  command
       .add_option("--threads", options.run.thread_count,
                   "Worker threads (default: by the size of the site)")
       ->check(CLI::Range(1, 1024));
@@ -94,8 +86,24 @@ void add_scenario_options(CLI::App& command, ScenarioOptions& options) {
       "Omit the custody audit after the run");
 }
 
+testbed::SitePlan prepare_plan(const ScenarioOptions& options) {
+  testbed::Scenario scenario = testbed::load_scenario(options.scenario_path, options.overrides);
+  if (scenario.survey) print_warnings(scenario.survey->warnings);
+  scenario.settings.seed = options.seed.value_or(scenario.settings.seed);
+  testbed::SitePlan plan = testbed::build_site_plan(scenario, options.audience_scale);
+  for (testbed::PlannedPublication& publication : plan.publications) {
+    if (!publication.input && !options.footage_path.empty())
+      publication.input = {options.footage_path};
+  }
+  Progress progress;
+  testbed::encode_footage(plan, [&](const std::string& path, double completed, double total) {
+    progress.show_fraction("Encoding " + path, completed, total);
+  });
+  return plan;
+}
+
 void run_scenario(const ScenarioOptions& options, const ScenarioDriver& driver) {
-  run_plan(load_plan(options), options.run, driver);
+  run_plan(prepare_plan(options), options.run, driver);
   const int status =
       testbed::write_results(options.run.output_directory, std::cout, options.is_json);
   if (status != 0) throw CLI::RuntimeError(status);

@@ -6,14 +6,6 @@
 namespace ridgecast::testbed {
 namespace {
 
-void audit_traced_frames(TrafficAuditor& auditor, Medium& medium, EventSink& sink) {
-  for (const TracedFrame& traced : medium.take_traced_frames()) {
-    FrameTransmission transmission{traced.time, traced.sender, std::nullopt, traced.is_uplink};
-    if (traced.destination != kAllNodes) transmission.destination = traced.destination;
-    auditor.on_frame_sent(transmission, traced.frame, sink);
-  }
-}
-
 /// A plain packet's layer is the name component that follows its segment number.
 std::uint8_t find_packet_layer(const Frame& frame) {
   ByteReader components(find_segment_packet_name(frame));
@@ -46,11 +38,14 @@ void SiteRun::run_control_step(std::vector<Event> events, NotificationSink& noti
     events_.record_event(std::move(event));
   }
   for (std::size_t index = 0; index < network_.get_medium_count(); ++index) {
-    audit_traced_frames(auditor_, network_.get_medium(index), events_);
+    audit_traced_frames(auditor_, network_.get_medium(index).take_traced_frames(), events_);
   }
   // Radios change channel first, because the director's actions can make nodes submit frames.
   if (time == network_.get_next_refresh_time()) {
-    network_.refresh_radios(notifications, events_);
+    EventBuffer radio_events;
+    network_.refresh_radios(notifications, radio_events);
+    amend_radio_events(time, radio_events.events);
+    move_elements(radio_events.events, events_.events);
     options_.on_progress(time);
   }
   if (time == director_.get_next_action_time()) director_.advance_to(time);
@@ -68,11 +63,12 @@ void SiteRun::start_history_write() {
       });
 }
 
-void SiteRun::finish_run(RunOutcome outcome) {
+void SiteRun::finish_run(RunOutcome outcome, AirtimeLedger other_airtime) {
   auditor_.finish_run(events_);
   start_history_write();
   history_write_.get();
-  write_text_file(options_.output_directory / "airtime.csv", network_.sum_ledgers().format_csv());
+  other_airtime.add_ledger(network_.sum_ledgers());
+  write_text_file(options_.output_directory / "airtime.csv", other_airtime.format_csv());
   outcome.event_count = history_file_.get_event_count();
   outcome.strategy = options_.strategy;
   outcome.wall_time = std::chrono::round<Duration>(std::chrono::steady_clock::now() - start_time_);
@@ -91,6 +87,15 @@ ModelFrame create_audited_frame(TrafficAuditor& auditor, const Port& sender, Dur
   created.is_traced = is_uplink || find_sampled_reply(*created.contents);
   if (!created.is_traced) auditor.on_frame_sent({time, sender.node}, *created.contents, sink);
   return created;
+}
+
+void audit_traced_frames(TrafficAuditor& auditor, const std::vector<TracedFrame>& frames,
+                         EventSink& sink) {
+  for (const TracedFrame& traced : frames) {
+    FrameTransmission transmission{traced.time, traced.sender, std::nullopt, traced.is_uplink};
+    if (traced.destination != kAllNodes) transmission.destination = traced.destination;
+    auditor.on_frame_sent(transmission, traced.frame, sink);
+  }
 }
 
 void audit_reception(TrafficAuditor& auditor, const Notification& notification, EventSink& sink) {

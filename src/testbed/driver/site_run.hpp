@@ -14,10 +14,10 @@ namespace ridgecast::testbed {
 /// They differ in where the nodes run and in what advances the time.
 class SiteRun : public SiteControl {
  public:
-  void start_radio_fault(std::size_t fault_index, const PlannedFault& fault) final {
+  void start_radio_fault(std::size_t fault_index, const PlannedFault& fault) override {
     network_.start_fault(fault_index, fault);
   }
-  void end_radio_fault(std::size_t fault_index) final { network_.end_fault(fault_index); }
+  void end_radio_fault(std::size_t fault_index) override { network_.end_fault(fault_index); }
 
  protected:
   /// `plan` and `options` outlive the run.
@@ -31,8 +31,11 @@ class SiteRun : public SiteControl {
   Duration get_next_control_time() const;
   /// Adds `events` to the history, then refreshes the radios and applies faults as they are due.
   void run_control_step(std::vector<Event> events, NotificationSink& notifications);
-  /// Completes the history and writes airtime.csv. Sets the strategy and wall time of `outcome`.
-  void finish_run(RunOutcome outcome);
+  /// Gets the events of each refresh of the radios, before they enter the history.
+  virtual void amend_radio_events(Duration /*time*/, std::vector<Event>& /*events*/) {}
+  /// Completes the history and writes airtime.csv, which includes `other_airtime`. Sets the
+  /// strategy and wall time of `outcome`.
+  void finish_run(RunOutcome outcome, AirtimeLedger other_airtime = {});
 
  private:
   /// Writes `events_` on another thread, after waiting for the previous write.
@@ -53,6 +56,10 @@ class SiteRun : public SiteControl {
 ModelFrame create_audited_frame(TrafficAuditor& auditor, const Port& sender, Duration time,
                                 NodeIndex destination, Frame&& frame, AccessCategory category,
                                 EventSink& sink);
+
+/// Shows the first transmissions in `frames` to `auditor`.
+void audit_traced_frames(TrafficAuditor& auditor, const std::vector<TracedFrame>& frames,
+                         EventSink& sink);
 
 /// Shows the frames of `notification` to `auditor`. Calls for different nodes may run concurrently.
 void audit_reception(TrafficAuditor& auditor, const Notification& notification, EventSink& sink);

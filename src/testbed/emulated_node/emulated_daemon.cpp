@@ -2,18 +2,16 @@
 
 #include <sys/prctl.h>
 
-#include <boost/asio/read.hpp>
-#include <boost/asio/write.hpp>
 #include <fstream>
 
 #include "baselines/baselines.hpp"
 #include "daemon/daemon.hpp"
 #include "runtime/disk_storage.hpp"
-#include "runtime/element_stream.hpp"
 #include "testbed/driver/model_device.hpp"
+#include "testbed/emulated_node/emulator_socket.hpp"
 #include "testbed/emulated_node/lag_histogram.hpp"
 #include "testbed/emulated_node/multicast_releases.hpp"
-#include "testbed/emulated_node/protocol.hpp"
+#include "testbed/emulated_node/site_addresses.hpp"
 #include "testbed/history/text_file.hpp"
 #include "testbed/workload/workload.hpp"
 
@@ -79,9 +77,9 @@ class EmulatedDaemon final : EventSink {
     }
     const LinkStatistics& get_radio_sample() const override { return statistics; }
     void submit_frame(NodeIndex destination, Frame&& frame, AccessCategory category) override {
-      testbed::write_frame(
-          {owner.recorder_.get_run_time(), face, destination, category, std::move(frame)},
-          owner.stream_.prepare_output());
+      testbed::write_frame({owner.recorder_.get_run_time() + owner.clock_drift_, face, destination,
+                            category, std::move(frame)},
+                           owner.stream_.prepare_output());
     }
 
     EmulatedDaemon& owner;
@@ -111,6 +109,8 @@ class EmulatedDaemon final : EventSink {
       auto [face, statistics] = read_statistics(record.body);
       statistics.sampled_at = recorder_.to_time_point(statistics.sampled_at.time_since_epoch());
       devices_.at(face)->statistics = std::move(statistics);
+    } else if (record.type == RecordType::clock_drift) {
+      clock_drift_ = read_clock_drift(record.body);
     } else {
       workload_.handle_command(decode_workload_command(to_string_view(record.body)));
     }
@@ -118,7 +118,8 @@ class EmulatedDaemon final : EventSink {
 
   void deliver_notification(const NotificationRecord& record) {
     const Notification& notification = record.notification;
-    lag_.add_sample(EventLoop::read_clock() - recorder_.to_time_point(notification.time));
+    lag_.add_sample(EventLoop::read_clock() -
+                    recorder_.to_time_point(notification.time - clock_drift_));
     Node& node = daemon_.get_node();
     Device& device = *devices_.at(notification.face);
     device.report_device_event(notification, node);
@@ -154,18 +155,10 @@ class EmulatedDaemon final : EventSink {
   Daemon daemon_;
   PayloadDigestCache digest_cache_;
   Workload workload_;
+  Duration clock_drift_{};
   LagHistogram lag_;
   Timer report_timer_;
 };
-
-TimePoint wait_for_run_start(StreamSocket& socket) {
-  Bytes ready;
-  write_record({RecordType::ready}, ready);
-  boost::asio::write(socket, boost::asio::buffer(ready));
-  std::array<std::uint8_t, sizeof(Duration::rep)> reply{};
-  boost::asio::read(socket, boost::asio::buffer(reply));
-  return TimePoint(Duration(ByteReader(reply).read_integer<Duration::rep>()));
-}
 
 void apply_settings(const EmulationSettings& settings, DaemonConfig& config) {
   config.node.cache_bytes = settings.cache_bytes;
@@ -175,6 +168,7 @@ void apply_settings(const EmulationSettings& settings, DaemonConfig& config) {
   config.control_socket = std::filesystem::proximate(config.control_socket);
   config.ndn_socket = std::filesystem::proximate(config.ndn_socket);
   if (config.gateway) config.gateway->fault_socket = settings.fault_socket;
+  if (settings.has_real_gateway) config.gateway->find_station = find_site_station;
 }
 
 }  // namespace

@@ -16,20 +16,13 @@ BOOST_DESCRIBE_STRUCT(DeviceSettings, (),
                        associated_pole))
 BOOST_DESCRIBE_STRUCT(EmulationSettings, (),
                       (strategy, devices, workload, cache_bytes, custody_bytes, pending_limit,
-                       fault_socket, multicast_releases_path))
+                       fault_socket, multicast_releases_path, has_real_gateway))
+BOOST_DESCRIBE_STRUCT(CrowdSettings, (), (workloads, site_certificate_path, cache_bytes))
 
 namespace {
 
-/// Appends an element whose value `write_value` appends. Its length always takes the 5-byte form,
-/// so that it can be filled in afterwards.
 void write_element(RecordType type, Bytes& output, const auto& write_value) {
-  ByteWriter writer(output);
-  writer.write_integer(type);
-  writer.write_var_number(UINT32_MAX);
-  const std::size_t value_offset = output.size();
-  write_value(writer);
-  boost::endian::store_big_u32(&output[value_offset - sizeof(std::uint32_t)],
-                               output.size() - value_offset);
+  write_record_body(static_cast<std::uint8_t>(type), output, write_value);
 }
 
 Duration read_duration(ByteReader& reader) {
@@ -56,6 +49,12 @@ EmulationSettings decode_settings(std::string_view text) {
   return settings;
 }
 
+std::string encode_crowd_settings(const CrowdSettings& settings) { return encode_json(settings); }
+
+CrowdSettings decode_crowd_settings(std::string_view text) {
+  return decode_json<CrowdSettings>(text);
+}
+
 void write_record(const Record& record, Bytes& output) {
   ByteWriter(output).write_element(static_cast<std::uint64_t>(record.type), record.body);
 }
@@ -65,18 +64,20 @@ Record read_record(ByteSpan element) {
   return {static_cast<RecordType>(type), body};
 }
 
+void write_notification_header(const Notification& notification, ByteWriter<>& writer) {
+  writer.write_integer(notification.time.count());
+  writer.write_integer(notification.face);
+  writer.write_integer(notification.type);
+  writer.write_integer(notification.sender);
+  writer.write_var_number(notification.addressee);
+  writer.write_var_number(notification.drained.count);
+  for (const std::uint32_t size : notification.drained.buffer_bytes) writer.write_var_number(size);
+  for (const std::uint16_t count : notification.drained.tcp_counts) writer.write_var_number(count);
+}
+
 void write_notification(const Notification& notification, Bytes& output) {
   write_element(RecordType::notification, output, [&](ByteWriter<>& writer) {
-    writer.write_integer(notification.time.count());
-    writer.write_integer(notification.face);
-    writer.write_integer(notification.type);
-    writer.write_integer(notification.sender);
-    writer.write_var_number(notification.addressee);
-    writer.write_var_number(notification.drained.count);
-    for (const std::uint32_t size : notification.drained.buffer_bytes)
-      writer.write_var_number(size);
-    for (const std::uint16_t count : notification.drained.tcp_counts)
-      writer.write_var_number(count);
+    write_notification_header(notification, writer);
     if (!notification.frames) return;
     notification.visit_frames([&](const ModelFrame& frame) {
       if (frame.kind.is_tcp() && frame.is_altered) return;
@@ -100,12 +101,12 @@ NotificationRecord read_notification(ByteSpan body) {
           reader.get_remaining()};
 }
 
-void write_statistics(const Port& port, Bytes& output) {
+void write_statistics(FaceId face, const LinkStatistics& statistics, Bytes& output) {
   write_element(RecordType::statistics, output, [&](ByteWriter<>& writer) {
-    writer.write_integer(port.face);
-    writer.write_integer(port.statistics.sampled_at.time_since_epoch().count());
-    writer.write_integer(port.statistics.busy_time.count());
-    for (const LinkStatistics::Station& station : port.statistics.stations) {
+    writer.write_integer(face);
+    writer.write_integer(statistics.sampled_at.time_since_epoch().count());
+    writer.write_integer(statistics.busy_time.count());
+    for (const LinkStatistics::Station& station : statistics.stations) {
       writer.write_integer(station.address);
       writer.write_var_number(station.attempt_count);
       writer.write_var_number(station.failure_count);
@@ -140,6 +141,50 @@ FrameRecord read_frame(ByteSpan body) {
   ByteReader reader(body);
   return {read_duration(reader), reader.read_integer<FaceId>(), reader.read_integer<NodeIndex>(),
           reader.read_integer<AccessCategory>(), decode_frame(reader.get_remaining()).value()};
+}
+
+void write_clock_drift(Duration drift, Bytes& output) {
+  write_element(RecordType::clock_drift, output,
+                [&](ByteWriter<>& writer) { writer.write_integer(drift.count()); });
+}
+
+Duration read_clock_drift(ByteSpan body) {
+  ByteReader reader(body);
+  return read_duration(reader);
+}
+
+void write_phone_state(const PhoneState& state, Bytes& output) {
+  write_element(RecordType::phone_state, output, [&](ByteWriter<>& writer) {
+    writer.write_integer(state.phone);
+    writer.write_integer(state.pole);
+    writer.write_var_number(state.has_power ? 1 : 0);
+  });
+}
+
+PhoneState read_phone_state(ByteSpan body) {
+  ByteReader reader(body);
+  return {reader.read_integer<NodeIndex>(), reader.read_integer<NodeIndex>(),
+          reader.read_var_number() != 0};
+}
+
+void write_crowd_report(const CrowdReport& report, Bytes& output) {
+  write_element(RecordType::crowd_report, output, [&](ByteWriter<>& writer) {
+    writer.write_integer(report.lateness.count());
+    for (const auto& [pole, byte_count] : report.received_bytes) {
+      writer.write_integer(pole);
+      writer.write_var_number(byte_count);
+    }
+  });
+}
+
+CrowdReport read_crowd_report(ByteSpan body) {
+  ByteReader reader(body);
+  CrowdReport report{read_duration(reader)};
+  while (reader.has_more()) {
+    const auto pole = reader.read_integer<NodeIndex>();
+    report.received_bytes[pole] = reader.read_var_number();
+  }
+  return report;
 }
 
 }  // namespace testbed

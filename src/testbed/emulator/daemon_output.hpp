@@ -3,17 +3,26 @@
 #include <mutex>
 
 #include "testbed/driver/site_run.hpp"
+#include "testbed/emulated_node/protocol.hpp"
+#include "testbed/emulator/process_list.hpp"
 
 namespace ridgecast::testbed {
+
+inline bool is_backbone_radio(const Port& port) {
+  return port.device.is_wireless && port.device.properties.is_backbone;
+}
 
 /// What the emulator's other threads pass to the thread that runs the radio.
 struct DaemonOutput {
   std::vector<Submission> submissions;
+  std::vector<Submission> backbone_submissions;  ///< For the BackboneThread, if there is one.
+  std::vector<TracedFrame> traced_frames;        ///< From that thread.
   EventBuffer history;
-  std::vector<std::pair<NodeIndex, Bytes>> lag_reports;
-  std::vector<NodeIndex> ready_nodes;
-  /// The daemons that ended although no fault killed them.
-  std::vector<NodeIndex> exited_nodes;
+  std::vector<std::pair<ProcessIndex, Bytes>> lag_reports;
+  std::vector<std::pair<ProcessIndex, CrowdReport>> crowd_reports;
+  std::vector<ProcessIndex> ready_processes;
+  /// The processes that ended although no fault killed them.
+  std::vector<ProcessIndex> exited_processes;
 };
 
 /// Thread-safe.
@@ -23,10 +32,13 @@ class SharedDaemonOutput {
   void add_output(DaemonOutput& output) {
     const std::lock_guard lock(mutex_);
     move_elements(output.submissions, output_.submissions);
+    move_elements(output.backbone_submissions, backbone_submissions_);
+    move_elements(output.traced_frames, output_.traced_frames);
+    move_elements(output.crowd_reports, output_.crowd_reports);
     move_elements(output.history.events, output_.history.events);
     move_elements(output.lag_reports, output_.lag_reports);
-    move_elements(output.ready_nodes, output_.ready_nodes);
-    move_elements(output.exited_nodes, output_.exited_nodes);
+    move_elements(output.ready_processes, output_.ready_processes);
+    move_elements(output.exited_processes, output_.exited_processes);
   }
 
   /// Calls `function`. take_output() rethrows its exception.
@@ -39,6 +51,12 @@ class SharedDaemonOutput {
     }
   }
 
+  std::vector<Submission> take_backbone_submissions() {
+    const std::lock_guard lock(mutex_);
+    return std::exchange(backbone_submissions_, {});
+  }
+
+  /// Returns everything but the backbone's submissions.
   DaemonOutput take_output() {
     const std::lock_guard lock(mutex_);
     if (error_) std::rethrow_exception(error_);
@@ -48,6 +66,7 @@ class SharedDaemonOutput {
  private:
   std::mutex mutex_;
   DaemonOutput output_;
+  std::vector<Submission> backbone_submissions_;
   std::exception_ptr error_;
 };
 

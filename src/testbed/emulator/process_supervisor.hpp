@@ -7,27 +7,26 @@
 
 namespace ridgecast::testbed {
 
-/// Starts and signals the daemons. Requests run in order on its own thread, so that they never
-/// delay the radio. Destruction kills every daemon and waits for it.
+/// Starts and signals the processes. Requests run in order on its own thread, so that they never
+/// delay the radio. Destruction kills every process and waits for it.
 class ProcessSupervisor {
  public:
-  /// Errors go to `output`.
-  ProcessSupervisor(std::filesystem::path program, std::vector<std::filesystem::path> directories,
-                    const CoreGroups& cores, SharedDaemonOutput& output);
+  /// `processes` outlives this object. Errors go to `output`.
+  ProcessSupervisor(const std::vector<ProcessSpec>& processes, const CoreGroups& cores,
+                    SharedDaemonOutput& output);
   ~ProcessSupervisor();
 
-  /// Returns the descriptor of a socket whose other end is the daemon's standard input.
-  int start_daemon(NodeIndex node);
-  void send_signal(NodeIndex node, int signal_number);
+  /// Returns the descriptor of a socket whose other end is the process's standard input.
+  int start_process(ProcessIndex index);
+  void send_signal(ProcessIndex index, int signal_number);
   /// The daemon must have been sent SIGKILL.
   void erase_data(NodeIndex node);
+  void post_request(std::function<void()> request);
 
  private:
-  void post_request(std::function<void()> request);
-  void wait_for_exit(NodeIndex node);
+  void wait_for_exit(ProcessIndex index);
 
-  std::filesystem::path program_;
-  std::vector<std::filesystem::path> directories_;
+  const std::vector<ProcessSpec>& processes_;
   const CoreGroups& cores_;
   SharedDaemonOutput& output_;
   std::vector<pid_t> process_ids_;  ///< 0 once a process has been waited for.

@@ -13,11 +13,13 @@ constexpr Duration kWorkerWakeupInterval = 200us;
 }  // namespace
 
 SocketWorker::SocketWorker(const SiteNetwork& network, TrafficAuditor& auditor,
-                           SharedDaemonOutput& output)
+                           SharedDaemonOutput& output, bool has_backbone_thread)
     : network_(network),
       auditor_(auditor),
+      has_backbone_thread_(has_backbone_thread),
       output_timer_(loop_.get_scheduler(), [this, &output] { output.add_output(output_); }),
       thread_([this, &output] {
+        pthread_setname_np(pthread_self(), "sockets");
         const auto work_guard = make_work_guard(loop_.get_io_context());
         output.capture_error([this] { loop_.run_until_stopped(kWorkerWakeupInterval); });
       }) {}
@@ -32,8 +34,8 @@ void SocketWorker::pin_thread(const CoreGroups& cores, std::size_t group) {
   post_task([&cores, group] { cores.pin_thread(group); });
 }
 
-void SocketWorker::attach_daemon(NodeIndex node, int socket) {
-  post_task([this, node, socket] {
+void SocketWorker::attach_daemon(NodeIndex node, int socket, Bytes first_bytes) {
+  post_task([this, node, socket, first_bytes = std::move(first_bytes)] {
     const auto connection = connections_.emplace(connections_.end());
     connection->node = node;
     attached_connections_[node] = &*connection;
@@ -42,12 +44,13 @@ void SocketWorker::attach_daemon(NodeIndex node, int socket) {
         [this, connection](bool /*is_malformed*/) {
           if (connection->kill_time == kNever) {
             attached_connections_.erase(connection->node);
-            prepare_output().exited_nodes.push_back(connection->node);
+            prepare_output().exited_processes.push_back(connection->node);
           }
           connections_.erase(connection);
         }};
     connection->stream.emplace(loop_, StreamSocket(loop_.get_io_context(), {AF_UNIX, 0}, socket),
                                kMaxRecordSize, std::move(handlers));
+    if (!first_bytes.empty()) connection->stream->prepare_output() = first_bytes;
   });
 }
 
@@ -102,8 +105,10 @@ void SocketWorker::handle_record(const Connection& connection, const Record& rec
   } else if (record.type == RecordType::lag) {
     prepare_output().lag_reports.emplace_back(connection.node,
                                               Bytes(record.body.begin(), record.body.end()));
+  } else if (record.type == RecordType::crowd_report) {
+    prepare_output().crowd_reports.emplace_back(connection.node, read_crowd_report(record.body));
   } else {
-    prepare_output().ready_nodes.push_back(connection.node);
+    prepare_output().ready_processes.push_back(connection.node);
   }
 }
 
@@ -111,7 +116,9 @@ void SocketWorker::handle_frame(const Connection& connection, FrameRecord record
   if (record.time >= connection.kill_time) return;
   DaemonOutput& output = prepare_output();
   const Port& port = *network_.get_ports(connection.node).at(record.face);
-  append_submission(output.submissions, port, record.time,
+  const bool is_separate = has_backbone_thread_ && is_backbone_radio(port);
+  append_submission(is_separate ? output.backbone_submissions : output.submissions, port,
+                    record.time,
                     create_audited_frame(auditor_, port, record.time, record.destination,
                                          std::move(record.frame), record.category, output.history));
 }

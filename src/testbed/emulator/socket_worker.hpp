@@ -15,12 +15,13 @@ namespace ridgecast::testbed {
 class SocketWorker {
  public:
   /// It reads only those members of the ports of `network` that never change.
-  SocketWorker(const SiteNetwork& network, TrafficAuditor& auditor, SharedDaemonOutput& output);
+  SocketWorker(const SiteNetwork& network, TrafficAuditor& auditor, SharedDaemonOutput& output,
+               bool has_backbone_thread);
   ~SocketWorker();
 
   void pin_thread(const CoreGroups& cores, std::size_t group);
-  /// Takes ownership of the descriptor `socket`.
-  void attach_daemon(NodeIndex node, int socket);
+  /// Takes ownership of the descriptor `socket`, and sends `first_bytes` before anything else.
+  void attach_daemon(NodeIndex node, int socket, Bytes first_bytes);
   /// Discards what the daemon does after `kill_time`, and expects its socket to close.
   void detach_daemon(NodeIndex node, Duration kill_time);
   void send_notifications(std::vector<Notification> notifications);
@@ -45,6 +46,7 @@ class SocketWorker {
 
   const SiteNetwork& network_;
   TrafficAuditor& auditor_;
+  bool has_backbone_thread_;
   EventLoop loop_;
   DaemonOutput output_;
   Timer output_timer_;
