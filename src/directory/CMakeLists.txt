@@ -1,2 +1,2 @@
-ridgecast_add_module(directory ridgecast_base ridgecast_content ridgecast_link ridgecast_routing
-                     ridgecast_security)
+ridgecast_add_module(directory ridgecast_base ridgecast_content ridgecast_link ridgecast_ndn
+                     ridgecast_routing ridgecast_security)

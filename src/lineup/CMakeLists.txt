@@ -1,2 +1,2 @@
 add_subdirectory(csv)
-ridgecast_add_module(lineup ridgecast_base ridgecast_content ridgecast_control ridgecast_directory)
+ridgecast_add_module(lineup ridgecast_base ridgecast_content ridgecast_directory)
