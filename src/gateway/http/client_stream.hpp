@@ -2,9 +2,9 @@
 
 #include <boost/asio/ssl/stream.hpp>
 #include <boost/beast/core/tcp_stream.hpp>
-#include <boost/beast/websocket/teardown.hpp>
 
 #include "gateway/http/cpu_limiter.hpp"
+#include "gateway/http/send_queue_monitor.hpp"
 #include "gateway/http/socket_options.hpp"
 
 namespace ridgecast::http {
@@ -60,24 +60,10 @@ class ClientStream {
   /// Does nothing if this stream has been moved.
   void close_socket() {
     if (tcp_) tcp_->close();
+    send_queue_.record_close();
   }
 
-  /// Call these before the first write of `byte_count` bytes, and after the last has completed.
-  void begin_transfer(std::size_t byte_count) {
-    // An acknowledgement between the two reads can only lower the sum, which is the safe error.
-    transfer_end_ = read_acknowledged_bytes(get_descriptor());
-    *transfer_end_ += read_unacknowledged_bytes(get_descriptor()) + byte_count;
-  }
-  void end_transfer() { transfer_end_.reset(); }
-
-  /// Returns the unacknowledged bytes in the kernel, plus those of the transfer that it has yet to
-  /// take. Completion handlers cannot tell the latter: they run well after the kernel's copy.
-  std::size_t get_outstanding_bytes() {
-    const std::size_t kernel_bytes = read_unacknowledged_bytes(get_descriptor());
-    if (!transfer_end_ || !tcp_->socket().is_open()) return kernel_bytes;
-    const std::uint64_t acknowledged_bytes = read_acknowledged_bytes(get_descriptor());
-    return std::max(acknowledged_bytes + kernel_bytes, *transfer_end_) - acknowledged_bytes;
-  }
+  SendQueueMonitor& get_send_queue() { return send_queue_; }
 
   template <typename Handler>
   void async_read_some(const auto& buffers, Handler&& handler) {
@@ -91,21 +77,12 @@ class ClientStream {
     tcp_->async_write_some(buffers, std::forward<Handler>(handler));
   }
 
-  /// Ends a WebSocket. Its closing handshake already rules out truncation, so TLS needs no alert.
-  template <typename Handler>
-  friend void async_teardown(boost::beast::role_type role, ClientStream& stream,
-                             Handler&& handler) {
-    boost::beast::websocket::async_teardown(role, stream.tcp_->socket(),
-                                            std::forward<Handler>(handler));
-  }
-
  private:
   using TlsStream = boost::asio::ssl::stream<TcpStream&>;
 
   std::unique_ptr<TcpStream> tcp_;
   std::unique_ptr<TlsStream> tls_;
-  /// The offset in the TCP stream at which the transfer in progress ends.
-  std::optional<std::uint64_t> transfer_end_;
+  SendQueueMonitor send_queue_{get_descriptor()};
 };
 
 }  // namespace ridgecast::http

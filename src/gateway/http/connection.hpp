@@ -7,6 +7,7 @@
 #include <boost/beast/http/string_body.hpp>
 
 #include "gateway/http/client_stream.hpp"
+#include "gateway/http/connection_table.hpp"
 #include "gateway/http/server.hpp"
 #include "gateway/http/tls_certificates.hpp"
 #include "runtime/event_loop.hpp"
@@ -15,8 +16,6 @@ namespace ridgecast::http {
 
 using boost::asio::ip::tcp;
 using boost::system::error_code;
-
-class Connection;
 
 struct Peer {
   boost::asio::ip::address address;
@@ -45,12 +44,7 @@ struct ServerContext {
   std::shared_ptr<CpuLimiter> cpu_limiter = std::make_shared<CpuLimiter>(loop, counters);
   TokenBucketTable byte_budgets{4096,
                                 {limits.unscheduled_byte_interval, limits.unscheduled_burst_bytes}};
-  std::map<std::shared_ptr<Connection>, boost::asio::ip::address> open_connections;
-
-  std::size_t count_connections(const boost::asio::ip::address& address) const {
-    return std::ranges::count_if(open_connections,
-                                 [&](const auto& entry) { return entry.second == address; });
-  }
+  ConnectionTable connections;
 };
 
 /// Pending I/O handlers share the ownership of a connection, so a closed one can outlive the
@@ -67,7 +61,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     // call_node() first runs the due timers, which may still write a queued response.
     context_->loop.call_node([&] {
       if (context_ == nullptr) return;
-      std::exchange(context_, nullptr)->open_connections.erase(self);
+      std::exchange(context_, nullptr)->connections.remove_connection(*this);
       pacing_timer_.cancel();
       release_resources();
     });
@@ -82,7 +76,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   /// Counts this connection and its later handlers against `address`, or against no client.
   void set_client_address(const std::optional<boost::asio::ip::address>& address) {
     peer_.set_client_address(address);
-    context_->open_connections.at(shared_from_this()) = peer_.get_counted_address();
+    context_->connections.move_connection(*this, peer_.get_counted_address());
   }
 
   /// Returns an I/O handler that owns this connection and calls `function`, within the

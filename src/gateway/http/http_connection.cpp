@@ -91,11 +91,13 @@ class HttpConnection final : public Connection, public Exchange {
     operations_.push_back(std::move(operation));
   }
 
-  std::size_t get_outstanding_bytes() override { return stream_.get_outstanding_bytes(); }
+  std::size_t get_outstanding_bytes() override {
+    return stream_.get_send_queue().get_outstanding_bytes();
+  }
 
   void allow_any_origin() override { is_any_origin_allowed_ = true; }
 
-  bool is_receiver_stalled() override { return has_closed_window(stream_.get_descriptor()); }
+  bool is_receiver_stalled() override { return stream_.get_send_queue().is_receiver_stalled(); }
 
   void send_response(Response response) override {
     if (!is_open()) return;
@@ -197,8 +199,7 @@ class HttpConnection final : public Connection, public Exchange {
     ServerContext& context = get_context();
     const std::size_t max_count =
         std::max(context.limits.max_connections_per_address, context.limits.max_connections / 4);
-    if (context.open_connections.size() > max_count &&
-        context.count_connections(address) >= max_count) {
+    if (context.connections.count_connections(address) >= max_count) {
       context.counters.increment("drop.gateway_address_limit");
       return send_response({.status = 429,
                             .content_type = "text/plain",
@@ -281,16 +282,17 @@ class HttpConnection final : public Connection, public Exchange {
     // Ends watch_for_disconnect().
     error_code ignored_error;
     stream_.next_layer().socket().cancel(ignored_error);
-    set_access_category(stream_.get_descriptor(), category);
+    if (std::exchange(category_, category) != category)
+      set_access_category(stream_.get_descriptor(), category);
     stream_.next_layer().expires_after(get_context().limits.response_timeout);
-    stream_.begin_transfer(response_.body().size());
+    stream_.get_send_queue().begin_transfer(response_.body().size());
     beast::http::async_write(stream_, response_,
                              bind_handler([this](const error_code& error) { on_written(error); }));
   }
 
   void on_written(const error_code& error) {
     if (error) return close_connection();
-    stream_.end_transfer();
+    stream_.get_send_queue().end_transfer();
     response_body_.reset();
     if (response_.keep_alive()) return read_request();
     error_code ignored_error;
@@ -324,6 +326,7 @@ class HttpConnection final : public Connection, public Exchange {
   boost::optional<beast::http::request_parser<beast::http::string_body>> parser_;
   RequestMessage request_message_;
   Request request_;
+  std::optional<AccessCategory> category_;
   bool is_response_pending_ = false;
   bool is_any_origin_allowed_ = false;
   std::array<std::uint8_t, 1> peeked_byte_{};
@@ -336,7 +339,7 @@ class HttpConnection final : public Connection, public Exchange {
 
 void start_http_connection(ServerContext& context, tcp::socket socket, const Peer& peer) {
   const auto connection = std::make_shared<HttpConnection>(context, std::move(socket), peer);
-  context.open_connections.emplace(connection, peer.address);
+  context.connections.add_connection(connection, peer.address, /*is_evictable=*/true);
   connection->detect_protocol();
 }
 

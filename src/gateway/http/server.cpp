@@ -34,6 +34,8 @@ class Server::Listener : public std::enable_shared_from_this<Listener> {
         retry_timer_(context_.loop.get_scheduler(), [this] { accept_connection(); }) {
     // A best-effort SYN-ACK would wait for seconds behind a burst of segments.
     set_access_category(acceptor_.native_handle(), AccessCategory::video);
+    // Accepted sockets inherit it.
+    acceptor_.set_option(tcp::no_delay(true));
   }
 
   tcp::endpoint get_endpoint() const { return acceptor_.local_endpoint(); }
@@ -46,7 +48,6 @@ class Server::Listener : public std::enable_shared_from_this<Listener> {
         return context_.loop.call_node([this] { retry_timer_.start_after(kAcceptRetryDelay); });
       }
       const tcp::endpoint peer = socket.remote_endpoint(error);
-      if (!error) socket.set_option(tcp::no_delay(true), error);
       if (!error) admit_connection(std::move(socket), peer.address());
       accept_connection();
     });
@@ -57,11 +58,12 @@ class Server::Listener : public std::enable_shared_from_this<Listener> {
     if (peer.is_v6() && peer.to_v6().is_v4_mapped()) {
       peer = make_address_v4(boost::asio::ip::v4_mapped, peer.to_v6());
     }
-    if (context_.open_connections.size() >= context_.limits.max_connections) {
-      context_.counters.increment("drop.gateway_connection_limit");
-    } else if (!peer.is_loopback() &&
-               context_.count_connections(peer) >= context_.limits.max_connections_per_address) {
+    if (!peer.is_loopback() && context_.connections.count_connections(peer) >=
+                                   context_.limits.max_connections_per_address) {
       context_.counters.increment("drop.gateway_address_limit");
+    } else if (context_.connections.get_size() >= context_.limits.max_connections &&
+               !try_evict_connection(peer)) {
+      context_.counters.increment("drop.gateway_connection_limit");
     } else {
       error_code ignored_error;
       Peer description{.address = peer,
@@ -70,6 +72,16 @@ class Server::Listener : public std::enable_shared_from_this<Listener> {
       if (!description.is_own_host) description.set_client_address(peer);
       start_http_connection(context_, std::move(socket), description);
     }
+  }
+
+  /// Pages hold spare connections, and others whose thumbnails wait behind video. Those yield to a
+  /// page that has fewer.
+  bool try_evict_connection(const boost::asio::ip::address& newcomer) {
+    Connection* victim = context_.connections.find_victim(newcomer);
+    if (victim == nullptr) return false;
+    context_.counters.increment("gateway.evicted_connections");
+    victim->close_connection();
+    return true;
   }
 
   ServerContext& context_;
@@ -92,8 +104,8 @@ Server::Server(EventLoop& loop, Counters& counters, const std::string& host, std
 }
 
 Server::~Server() {
-  auto& connections = context_->open_connections;
-  while (!connections.empty()) connections.begin()->first->close_connection();
+  while (Connection* connection = context_->connections.find_any_connection())
+    connection->close_connection();
 }
 
 void Server::set_response_scheduler(ResponseScheduler scheduler) {
@@ -104,6 +116,6 @@ std::string Server::get_url() const {
   return fmt::format("http://{}/", fmt::streamed(listeners_.front()->get_endpoint()));
 }
 
-std::size_t Server::get_connection_count() const { return context_->open_connections.size(); }
+std::size_t Server::get_connection_count() const { return context_->connections.get_size(); }
 
 }  // namespace ridgecast::http

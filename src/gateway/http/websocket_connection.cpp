@@ -1,34 +1,67 @@
-#include <algorithm>
 #include <boost/asio/post.hpp>
+#include <boost/asio/write.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/websocket/stream.hpp>
-#include <list>
+#include <boost/beast/websocket/teardown.hpp>
 
 #include "gateway/http/connection.hpp"
+#include "gateway/http/websocket_output.hpp"
 
 namespace ridgecast::http {
 namespace {
 
 namespace websocket = boost::beast::websocket;
 
-std::size_t get_memory_size(const WebSocketMessage& message) {
-  return sizeof message + message.prefix.size();
-}
+/// The stream beneath Beast, which reads from the client. What Beast writes (the handshake and
+/// control frames) joins the connection's own frames, so that no two writes overlap.
+class QueuedStream {
+ public:
+  using executor_type = ClientStream::executor_type;
+  using WriteHandler = std::function<void(const error_code&)>;
+  using Writer = std::function<void(Bytes bytes, WriteHandler on_written)>;
 
-/// Returns the size of an unmasked frame (RFC 6455, section 5.2).
-std::size_t get_frame_size(const WebSocketMessage& message) {
-  const std::size_t size = message.prefix.size() + message.body_part.size();
-  return size + (size < 126 ? 2 : size <= 0xffff ? 4 : 10);
-}
+  QueuedStream(ClientStream& client, Writer write_bytes)
+      : client_(client), write_bytes_(std::move(write_bytes)) {}
+
+  executor_type get_executor() { return client_.get_executor(); }
+  ClientStream& next_layer() { return client_; }
+
+  template <typename Handler>
+  void async_read_some(const auto& buffers, Handler&& handler) {
+    client_.async_read_some(buffers, std::forward<Handler>(handler));
+  }
+
+  template <typename Handler>
+  void async_write_some(const auto& buffers, Handler handler) {
+    Bytes bytes(boost::asio::buffer_size(buffers));
+    const std::size_t size = boost::asio::buffer_copy(boost::asio::buffer(bytes), buffers);
+    write_bytes_(std::move(bytes), [shared = std::make_shared<Handler>(std::move(handler)),
+                                    size](const error_code& error) { (*shared)(error, size); });
+  }
+
+  /// The closing handshake already rules out truncation, so TLS needs no alert.
+  template <typename Handler>
+  friend void async_teardown(boost::beast::role_type role, QueuedStream& stream,
+                             Handler&& handler) {
+    websocket::async_teardown(role, stream.client_.next_layer().socket(),
+                              std::forward<Handler>(handler));
+  }
+
+ private:
+  ClientStream& client_;
+  Writer write_bytes_;
+};
 
 class WebSocketConnection final : public Connection, public WebSocket {
  public:
   WebSocketConnection(ServerContext& context, ClientStream stream, const Peer& peer,
                       std::size_t max_message_size)
-      : Connection(context, peer), stream_(std::move(stream)) {
-    boost::beast::get_lowest_layer(stream_).expires_never();
+      : Connection(context, peer),
+        client_(std::move(stream)),
+        stream_(client_, std::bind_front(&WebSocketConnection::send_raw_bytes, this)) {
+    client_.next_layer().expires_never();
+    client_.next_layer().socket().non_blocking(true);
     enable_linear_timeouts(get_descriptor());
-    stream_.auto_fragment(false);
     stream_.read_message_max(max_message_size);
     stream_.set_option(websocket::stream_base::decorator(
         [](websocket::response_type& response) { response.set("Server", "ridgecastd"); }));
@@ -48,26 +81,23 @@ class WebSocketConnection final : public Connection, public WebSocket {
   }
 
   bool send_message(WebSocketMessage message) override {
-    if (!is_open()) return false;
-    if (message.is_snapshot) discard_waiting_snapshot();
-    const std::size_t memory_size = get_memory_size(message);
-    if (queue_memory_size_ + memory_size > get_context().limits.max_websocket_queue_bytes) {
+    // No frame may follow the close frame.
+    if (!is_open() || !stream_.is_open()) return false;
+    if (!output_.push_message(std::move(message), get_context().limits.max_websocket_queue_bytes)) {
       get_context().counters.increment("drop.gateway_websocket_queue_full");
       return false;
     }
-    queue_memory_size_ += memory_size;
-    unwritten_bytes_ += get_frame_size(message);
-    output_queue_.push_back(std::move(message));
-    // The messages of one turn of the loop share packets.
-    if (output_queue_.size() == 1) post_task([this] { schedule_write(); });
+    // The messages of one turn of the loop share one system call.
+    if (!std::exchange(is_writing_, true)) post_task([this] { schedule_write(); });
     return true;
   }
 
   std::size_t get_outstanding_bytes() override {
-    return unwritten_bytes_ + stream_.next_layer().get_outstanding_bytes();
+    return output_.get_byte_count() - transfer_size_ +
+           client_.get_send_queue().get_outstanding_bytes();
   }
 
-  bool is_receiver_stalled() override { return has_closed_window(get_descriptor()); }
+  bool is_receiver_stalled() override { return client_.get_send_queue().is_receiver_stalled(); }
 
   void set_access_category(AccessCategory category) override {
     if (std::exchange(category_, category) != category)
@@ -79,17 +109,21 @@ class WebSocketConnection final : public Connection, public WebSocket {
   }
 
  private:
-  int get_descriptor() { return stream_.next_layer().get_descriptor(); }
+  int get_descriptor() { return client_.get_descriptor(); }
 
-  void discard_waiting_snapshot() {
-    if (output_queue_.empty()) return;
-    // The write of the first message may have begun.
-    const auto found = std::ranges::find_if(std::next(output_queue_.begin()), output_queue_.end(),
-                                            &WebSocketMessage::is_snapshot);
-    if (found == output_queue_.end()) return;
-    queue_memory_size_ -= get_memory_size(*found);
-    unwritten_bytes_ -= get_frame_size(*found);
-    output_queue_.erase(found);
+  void send_raw_bytes(Bytes bytes, const QueuedStream::WriteHandler& on_written) {
+    // Beast releases its other operations, which own this connection, only if the handler runs.
+    const auto complete = [this, self = shared_from_this(), on_written] {
+      boost::asio::post(client_.get_executor(), [this, self, on_written] {
+        if (!is_open()) return on_written(boost::asio::error::operation_aborted);
+        // It goes on parsing the client's frames, which counts against the client's CPU time.
+        get_context().cpu_limiter->run_task(get_peer().key,
+                                            [self, on_written] { on_written(error_code()); });
+      });
+    };
+    if (!is_open()) return complete();
+    output_.push_raw_bytes(std::move(bytes), complete);
+    if (!std::exchange(is_writing_, true)) write_frames(/*is_single_frame=*/true);
   }
 
   void post_task(auto task) {
@@ -117,42 +151,57 @@ class WebSocketConnection final : public Connection, public WebSocket {
   }
 
   void schedule_write() {
-    if (category_) return write_message();
-    pace_write(get_frame_size(output_queue_.front()), [this] { write_message(); });
+    if (category_ || !is_airtime_shared()) return write_frames(/*is_single_frame=*/false);
+    const std::size_t size = boost::asio::buffer_size(output_.gather_buffers(true));
+    pace_write(size, [this] { write_frames(/*is_single_frame=*/true); });
   }
 
-  void write_message() {
-    const auto on_written = [this](const error_code& error) {
-      if (error) return close_connection();
-      stream_.next_layer().end_transfer();
-      queue_memory_size_ -= get_memory_size(output_queue_.front());
-      output_queue_.pop_front();
-      if (!output_queue_.empty()) return schedule_write();
-      if (std::exchange(is_corked_, false)) set_cork(get_descriptor(), false);
-    };
-    if (output_queue_.size() > 1 && !std::exchange(is_corked_, true))
-      set_cork(get_descriptor(), true);
-    const WebSocketMessage& message = output_queue_.front();
-    unwritten_bytes_ -= get_frame_size(message);
-    stream_.next_layer().begin_transfer(get_frame_size(message));
-    stream_.text(message.is_text);
-    const std::array<boost::asio::const_buffer, 2> buffers{
-        {{message.prefix.data(), message.prefix.size()},
-         {message.body_part.data(), message.body_part.size()}}};
-    stream_.async_write(buffers, bind_handler(on_written));
+  void write_frames(bool is_single_frame) {
+    WebSocketOutput::Buffers buffers = output_.gather_buffers(is_single_frame);
+    // Short writes that follow each other would each end in a short packet.
+    const bool needs_cork = client_.is_encrypted()
+                                ? buffers.size() > 1
+                                : boost::asio::buffer_size(buffers) < output_.get_byte_count();
+    if (needs_cork && !std::exchange(is_corked_, true)) set_cork(get_descriptor(), true);
+    if (!client_.is_encrypted()) {
+      error_code error;
+      const std::size_t size = client_.next_layer().socket().write_some(buffers, error);
+      client_.get_send_queue().record_write(size);
+      if (error != boost::asio::error::would_block) return on_written(error, size);
+    }
+    // A snapshot may replace the later frames while the client does not read.
+    buffers = output_.gather_buffers(/*is_single_frame=*/true);
+    transfer_size_ = boost::asio::buffer_size(buffers);
+    client_.get_send_queue().begin_transfer(transfer_size_);
+    boost::asio::async_write(client_, buffers, bind_handler([this](const error_code& error) {
+                               client_.get_send_queue().end_transfer();
+                               on_written(error, std::exchange(transfer_size_, 0));
+                             }));
+  }
+
+  void on_written(const error_code& error, std::size_t size) {
+    // Beast may be the caller, in the middle of an operation.
+    if (error) return post_task([this] { close_connection(); });
+    output_.consume_bytes(size);
+    is_writing_ = !output_.is_empty();
+    if (is_writing_) return post_task([this] { schedule_write(); });
+    if (std::exchange(is_corked_, false)) set_cork(get_descriptor(), false);
   }
 
   void release_resources() override {
     session_.reset();
-    stream_.next_layer().close_socket();
+    output_.run_pending_callbacks();
+    client_.close_socket();
   }
 
-  websocket::stream<ClientStream, /*deflateSupported=*/false> stream_;
+  ClientStream client_;
+  websocket::stream<QueuedStream, /*deflateSupported=*/false> stream_;
   boost::beast::flat_buffer input_;
-  std::list<WebSocketMessage> output_queue_;
-  std::size_t queue_memory_size_ = 0;
-  /// The bytes of the queued messages whose write has not begun.
-  std::size_t unwritten_bytes_ = 0;
+  WebSocketOutput output_;
+  /// The bytes of `output_` that an asynchronous write covers, and the send queue counts.
+  std::size_t transfer_size_ = 0;
+  /// A write is scheduled or in progress.
+  bool is_writing_ = false;
   bool is_corked_ = false;
   std::optional<AccessCategory> category_;
   std::unique_ptr<WebSocketSession> session_;
@@ -165,7 +214,8 @@ void start_websocket_connection(ServerContext& context, ClientStream stream, con
                                 const WebSocketFactory& create_session) {
   const auto connection =
       std::make_shared<WebSocketConnection>(context, std::move(stream), peer, max_message_size);
-  context.open_connections.emplace(connection, peer.get_counted_address());
+  context.connections.add_connection(connection, peer.get_counted_address(),
+                                     /*is_evictable=*/false);
   connection->accept_upgrade(upgrade, create_session);
 }
 

@@ -247,6 +247,32 @@ TEST_F(ServerTest, ASnapshotReplacesOnlyAWaitingSnapshot) {
   EXPECT_EQ(received, expected);
 }
 
+TEST_F(ServerTest, APongWaitsForTheEndOfAPartlyWrittenMessage) {
+  tcp::socket socket = open_websocket();
+  const Body body = std::make_shared<Bytes>(16 << 20, 7);
+  websocket->send_message({.body = body, .body_part = *body});
+  loop.get_io_context().poll();
+  write(socket, boost::asio::buffer(std::string("\x89\x81\0\0\0\0p", 7)));
+
+  Bytes received(10 + body->size() + 3);
+  bool is_read = false;
+  async_read(socket, boost::asio::buffer(received), [&](auto&&...) { is_read = true; });
+  run_until([&] { return is_read; });
+  EXPECT_TRUE(std::equal(body->begin(), body->end(), received.begin() + 10));
+  EXPECT_EQ(Bytes(received.end() - 3, received.end()), (Bytes{0x8a, 1, 'p'}));
+}
+
+TEST_F(ServerTest, ClosingAWebSocketWithAWaitingPongReleasesItsMessages) {
+  tcp::socket socket = open_websocket();
+  const Body body = std::make_shared<Bytes>(16 << 20);
+  websocket->send_message({.body = body, .body_part = *body});
+  write(socket, boost::asio::buffer(std::string("\x89\x80\0\0\0\0", 6)));
+  run_until([&] { return websocket->is_receiver_stalled(); });
+  websocket->abort_connection();
+  run_until([&] { return body.use_count() == 1; });
+  EXPECT_EQ(server->get_connection_count(), 0);
+}
+
 TEST_F(ServerTest, AWebSocketHasLinearTimeouts) {
   const tcp::socket socket = open_websocket();
   int is_linear = 0;
@@ -380,6 +406,21 @@ TEST_F(ServerTest, ClosesConnectionsAboveTheLimit) {
   start_server({.max_connections = 1});
   const tcp::socket idle_socket = send_request("");
   EXPECT_EQ(read_until_closed(send_request("")), "");
+  EXPECT_EQ(counters.get_value("drop.gateway_connection_limit"), 1);
+}
+
+TEST_F(ServerTest, AtTheLimitANewClientReplacesTheOldestConnectionOfTheLargestOne) {
+  start_server({.max_connections = 3});
+  const std::string request = "GET /pending HTTP/1.1\r\n\r\n";
+  const tcp::socket only_socket = send_request(request, "127.0.0.3");
+  tcp::socket oldest_socket = send_request(request);
+  const tcp::socket newest_socket = send_request(request);
+  wait_for_operation_count(3);
+  const tcp::socket admitted_socket = send_request(request, "127.0.0.4");
+  EXPECT_EQ(read_until_closed(std::move(oldest_socket)), "");
+  // No client loses its last connection.
+  EXPECT_EQ(read_until_closed(send_request("", "127.0.0.5")), "");
+  EXPECT_EQ(counters.get_value("gateway.evicted_connections"), 1);
   EXPECT_EQ(counters.get_value("drop.gateway_connection_limit"), 1);
 }
 
