@@ -34,6 +34,15 @@ Result<Fragment> FragmentCache::get_sound_fragment(const Segment& segment,
       .map([&](Bytes bytes) { return insert_fragment(key, timeline_index, 0, std::move(bytes)); });
 }
 
+Result<http::Body> FragmentCache::get_thumbnail(const Segment& segment) {
+  const SegmentKey key = segment.manifest->key;
+  if (const auto* found = find_fragment(key, 0, kThumbnailLayerCount)) return found->body;
+  evict_unused_entries();
+  return media::build_thumbnail(assemble_layer(segment, 0)).map([&](Bytes bytes) {
+    return insert_fragment(key, 0, kThumbnailLayerCount, std::move(bytes)).body;
+  });
+}
+
 Fragment FragmentCache::insert_fragment(SegmentKey key, SegmentNumber timeline_index,
                                         std::size_t layer_count, Bytes bytes,
                                         std::optional<bool> is_padded) {
@@ -47,16 +56,18 @@ Fragment FragmentCache::insert_fragment(SegmentKey key, SegmentNumber timeline_i
 
 const Fragment* FragmentCache::find_fragment(SegmentKey key, SegmentNumber timeline_index,
                                              std::size_t layer_count, bool is_padded) const {
-  const auto found = std::ranges::find_if(entries_, [&](const Entry& entry) {
+  // Most requests are for the newest live segments.
+  const auto found = std::find_if(entries_.rbegin(), entries_.rend(), [&](const Entry& entry) {
     return entry.key == key && entry.timeline_index == timeline_index &&
            entry.fragment.layer_count == layer_count &&
            entry.is_padded.value_or(is_padded) == is_padded;
   });
-  return found == entries_.end() ? nullptr : &found->fragment;
+  return found == entries_.rend() ? nullptr : &found->fragment;
 }
 
 void FragmentCache::evict_unused_entries() {
-  entries_.remove_if([this](const Entry& entry) {
+  if (used_bytes_ < capacity_bytes_) return;
+  std::erase_if(entries_, [this](const Entry& entry) {
     if (used_bytes_ < capacity_bytes_ || entry.fragment.body.use_count() > 1) return false;
     used_bytes_ -= entry.fragment.body->size();
     return true;

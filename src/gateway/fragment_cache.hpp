@@ -1,7 +1,5 @@
 #pragma once
 
-#include <list>
-
 #include "content/segment.hpp"
 #include "gateway/http/exchange.hpp"
 
@@ -25,8 +23,13 @@ class FragmentCache {
                                 bool is_padded = false);
   /// Returns a fragment with no video, whose layer count is 0.
   Result<Fragment> get_sound_fragment(const Segment& segment, SegmentNumber timeline_index);
+  /// Returns the file with the first key frame of `segment`.
+  Result<http::Body> get_thumbnail(const Segment& segment);
 
  private:
+  /// Stands for a thumbnail in an entry's layer count.
+  static constexpr std::size_t kThumbnailLayerCount = SIZE_MAX;
+
   struct Entry {
     SegmentKey key;
     SegmentNumber timeline_index = 0;
@@ -42,7 +45,7 @@ class FragmentCache {
 
   std::size_t capacity_bytes_;
   std::size_t used_bytes_ = 0;
-  std::list<Entry> entries_;  ///< Oldest first.
+  std::vector<Entry> entries_;  ///< Oldest first.
 };
 
 }  // namespace ridgecast::gateway

@@ -17,12 +17,6 @@ namespace {
 constexpr std::uint32_t kMaxRewindSeconds = 6 * 3600;
 constexpr std::size_t kMaxEventPlaylistCount = 4096;
 
-http::Response create_mp4_response(Bytes bytes, std::string cache_control) {
-  return {.content_type = "video/mp4",
-          .body = std::make_shared<const Bytes>(std::move(bytes)),
-          .cache_control = std::move(cache_control)};
-}
-
 void send_playlist(http::Exchange& exchange, std::string_view playlist) {
   exchange.send_response(create_compressed_response(exchange.get_request(),
                                                     "application/vnd.apple.mpegurl", playlist));
@@ -255,11 +249,13 @@ std::uint32_t HlsRoutes::get_clock_seconds() const {
 }
 
 void HlsRoutes::serve_thumbnail(http::Exchange& exchange, const StreamPtr& stream) {
-  const auto send_thumbnail = [=, &exchange](const Segment& segment) {
-    auto thumbnail = media::build_thumbnail(assemble_layer(segment, 0));
+  const auto send_thumbnail = [=, this, &exchange](const Segment& segment) {
+    auto thumbnail = media_files_.get_thumbnail(segment);
     if (!thumbnail) return send_error(exchange, thumbnail.error());
-    exchange.send_response(create_mp4_response(
-        std::move(*thumbnail), stream->segment_count ? kImmutableCacheControl : "max-age=30"));
+    exchange.send_response(
+        {.content_type = "video/mp4",
+         .body = std::move(*thumbnail),
+         .cache_control = stream->segment_count ? kImmutableCacheControl : "max-age=30"});
   };
   exchange.hold_operation(fetch_thumbnail_segment(consumer_, directory_, playout_.get_live_edges(),
                                                   stream, on_success(exchange, send_thumbnail)));

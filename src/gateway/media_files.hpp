@@ -15,6 +15,9 @@ class MediaFiles {
   /// See FragmentCache. Each call counts as one segment served.
   Result<Fragment> get_fragment(const Segment& segment, SegmentNumber timeline_index,
                                 bool is_sound_only, bool is_padded = false);
+  Result<http::Body> get_thumbnail(const Segment& segment) {
+    return fragments_.get_thumbnail(segment);
+  }
 
  private:
   Counters& counters_;

@@ -29,6 +29,14 @@ TEST(FragmentCacheTest, PlayersOnOneTimelineShareOneBody) {
             *cache.get_fragment(segment, 1).value().body);
 }
 
+TEST(FragmentCacheTest, PagesShareOneThumbnail) {
+  FragmentCache cache(1 << 20);
+  const Segment segment = create_video_segment();
+  const http::Body thumbnail = cache.get_thumbnail(segment).value();
+  EXPECT_NE(*cache.get_fragment(segment, 0).value().body, *thumbnail);
+  EXPECT_EQ(cache.get_thumbnail(segment).value(), thumbnail);
+}
+
 TEST(FragmentCacheTest, OnlyAShortSegmentHasASeparatePaddedBody) {
   const auto has_padded_body = [](const Segment& segment) {
     FragmentCache cache(1 << 20);
