@@ -33,9 +33,13 @@ struct Daemon::Parts {
       : store_directory(overrides.store_directory.empty() ? config.data_directory
                                                           : overrides.store_directory),
         storage(loop, store_directory),
-        environment{loop.get_scheduler(), overrides.random ? *overrides.random : random, storage,
-                    overrides.observer ? *overrides.observer : observer,
-                    overrides.read_wall_clock ? overrides.read_wall_clock : read_wall_clock},
+        environment{.scheduler = loop.get_scheduler(),
+                    .random = overrides.random ? *overrides.random : random,
+                    .storage = storage,
+                    .observer = overrides.observer ? *overrides.observer : observer,
+                    .read_wall_clock =
+                        overrides.read_wall_clock ? overrides.read_wall_clock : read_wall_clock,
+                    .read_overload_time = [&loop] { return loop.get_overload_time(); }},
         node(config.node, bind_storage(config), open_devices(loop, config, overrides),
              overrides.strategy) {
     if (!config.battery_path.empty()) {

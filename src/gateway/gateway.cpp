@@ -41,6 +41,8 @@ bool is_public_path(std::string_view path) {
          path == "/api/catalog";
 }
 
+bool is_thumbnail_path(std::string_view path) { return path.ends_with("/thumbnail.mp4"); }
+
 void send_preflight_response(http::Exchange& exchange) {
   exchange.send_response({.content_type = "text/plain",
                           .body = http::create_body(""),
@@ -86,7 +88,7 @@ Gateway::Gateway(EventLoop& loop, Node& node, GatewayConfig config, telemetry::C
 
 OperationHandle Gateway::queue_response(http::Exchange& exchange, std::size_t body_size,
                                         std::function<void(AccessCategory)> write_response) {
-  const bool is_thumbnail = exchange.get_request().path.ends_with("/thumbnail.mp4");
+  const bool is_thumbnail = is_thumbnail_path(exchange.get_request().path);
   const auto client = describe_client(exchange.get_request());
   return playout_.get_response_queue()->add_response(
       {.deadline =
@@ -112,6 +114,10 @@ void Gateway::route_request(http::Exchange& exchange) {
                                    .headers = {{"Allow", method}}});
   }
   if (const auto rest = strip_directory(path, kHlsPathPrefix)) {
+    if (is_thumbnail_path(path) && node_.get_environment().cpu_limits.layer_limit <= 1) {
+      node_.get_environment().counters.increment("drop.gateway_thumbnail_cpu");
+      return send_error(exchange, {ErrorCode::over_capacity, "the pole is short of CPU"}, 30s);
+    }
     return hls_routes_.serve_path(exchange, *rest);
   }
   if (const auto name_uri = strip_directory(path, "/api/streams")) {

@@ -7,6 +7,7 @@
 #include "custody/segment_store.hpp"
 #include "forwarder/forwarder.hpp"
 #include "link/link_layer.hpp"
+#include "node/cpu_controller.hpp"
 
 namespace ridgecast {
 namespace {
@@ -34,6 +35,10 @@ struct Node::Parts {
     link.set_authenticator(router->get_message_authenticator());
     if (config.has_fallback_store) router->advertise_fallback_store();
     if (config.role == NodeRole::relay) cell = cell::Cell::create(environment, link, *router);
+    if (config.role == NodeRole::relay && environment.read_overload_time) {
+      cpu_controller.emplace(environment,
+                             [this] { return cell ? cell->sum_browser_byte_rates() : 0; });
+    }
     const TransportConfig transport_config{
         config.role, config.identity ? std::optional(config.identity->get_id()) : std::nullopt,
         config.cache_bytes, config.pending_limit, config.sharing_kbps};
@@ -97,6 +102,7 @@ struct Node::Parts {
   std::optional<audience::SessionReportReceiver> session_report_receiver;
   SegmentStore segment_store;
   std::unique_ptr<cell::Cell> cell;
+  std::optional<CpuController> cpu_controller;
   std::unique_ptr<SegmentTransport> transport;
   Timer eviction_timer{environment.scheduler,
                        [this] { transport->evict_streams_of_invalid_keys(); }};

@@ -54,6 +54,7 @@ void EventLoop::run_until_stopped(Duration wakeup_interval) {
 bool EventLoop::poll_events() {
   const bool has_work = io_context_.poll() > 0 || scheduler_.get_next_expiry() <= read_clock();
   call_node([] {});
+  backlog_.record_idle();
   return has_work;
 }
 
@@ -83,6 +84,7 @@ void EventLoop::read_inputs() {
 void EventLoop::advance_scheduler() {
   const TimePoint now = read_clock();
   const TimePoint expiry = scheduler_.get_next_expiry();
+  if (is_running_) backlog_.record_work(std::min(expiry, now), now);
   // The scheduler's clock has not advanced yet, so this timer precedes the overdue ones.
   if (expiry < now - kMinOverloadLag && expiry > now - kMaxOverloadLag)
     input_timer_.start_after(0s);

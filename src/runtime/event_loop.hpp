@@ -3,6 +3,7 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/steady_timer.hpp>
 
+#include "base/backlog_meter.hpp"
 #include "base/scheduler.hpp"
 
 namespace ridgecast {
@@ -30,6 +31,8 @@ class EventLoop {
   void run_until_stopped(Duration wakeup_interval);
   /// For a peer that sends nothing until it has its replies, so that a sleep gathers no batch.
   void skip_next_sleep() { is_sleep_skipped_ = true; }
+  /// Returns for how long run_until_stopped() has been behind its work; see BacklogMeter.
+  Duration get_overload_time() const { return backlog_.get_overload_time(); }
 
   /// While `lifetime` lasts, a loop that has fallen behind calls `read_input` before its overdue
   /// timers, so that no request times out whose reply is waiting in a socket.
@@ -86,6 +89,7 @@ class EventLoop {
   boost::asio::steady_timer wakeup_timer_{io_context_};
   std::vector<InputReader> input_readers_;
   Timer input_timer_{scheduler_, [this] { read_inputs(); }};
+  BacklogMeter backlog_;
   TimePoint wakeup_time_ = TimePoint::max();
   unsigned call_depth_ = 0;
   /// While it is set, run_until_stopped() waits for the next timer without `wakeup_timer_`.

@@ -1,0 +1,86 @@
+#include "node/cpu_controller.hpp"
+
+#include <utility>
+
+#include "cell/tuning.hpp"
+#include "content/stream.hpp"
+
+namespace ridgecast {
+namespace {
+
+constexpr Duration kUpdateInterval = 250ms;
+/// The level settles where the loop is behind for this share of the time.
+constexpr double kTargetOverloadRatio = 0.05;
+/// The layers that the level loses for each second that the loop is behind.
+constexpr double kLayerGain = 2;
+/// The reserve exceeds what the longest stall that BacklogMeter counts can take.
+constexpr double kMaxLevel = kMaxLayerCount + 2;
+/// Below 1, capturing stops. Admission is limited only at this level.
+constexpr double kMinLevel = 0.5;
+/// The time constant of the overload with base layers alone. It outlasts the layers that were
+/// requested before the level fell.
+constexpr Duration kAveragingTime = 2 * kSegmentDuration;
+/// No browser is admitted above this share of the time behind, and more are below half of it.
+constexpr double kFullOverloadRatio = 0.6;
+/// The relative changes of the browsers' capacity in a second.
+constexpr double kCapacityDecrease = 0.05;
+constexpr double kCapacityIncrease = 0.1;
+/// The overload may have another cause than the sessions, so the capacity stays above this share of
+/// their rate. It falls further only as late segments make the cell end some.
+constexpr double kMinCapacityRatio = 0.9;
+
+}  // namespace
+
+CpuController::CpuController(Environment& environment,
+                             std::function<double()> get_browser_byte_rate)
+    : environment_(environment),
+      get_browser_byte_rate_(std::move(get_browser_byte_rate)),
+      level_(kMaxLevel) {
+  timer_.start_after(kUpdateInterval);
+}
+
+void CpuController::update_limits() {
+  timer_.start_after(kUpdateInterval);
+  const TimePoint now = environment_.now();
+  // After a pause, one update must not undo all the earlier ones.
+  const Duration elapsed = std::min<Duration>(now - std::exchange(updated_at_, now), 1s);
+  const Duration previous_time = std::exchange(overload_time_, environment_.read_overload_time());
+  const double overload_ratio =
+      std::min(to_seconds(overload_time_ - previous_time) / to_seconds(elapsed), 1.0);
+
+  CpuLimits& limits = environment_.cpu_limits;
+  if (std::isinf(limits.browser_byte_rate)) {
+    level_ += kLayerGain * (kTargetOverloadRatio - overload_ratio) * to_seconds(elapsed);
+    level_ = std::clamp(level_, kMinLevel, kMaxLevel);
+  }
+  limits.layer_limit = level_ < kMaxLayerCount ? std::max(level_, 1.0) : HUGE_VAL;
+  limits.is_capture_allowed = level_ >= 1;
+  if (level_ < kMaxLayerCount) environment_.counters.increment("cpu.limited_ms", elapsed / 1ms);
+  base_overload_ratio_ = std::lerp(base_overload_ratio_, level_ == kMinLevel ? overload_ratio : 0,
+                                   to_seconds(elapsed) / to_seconds(kAveragingTime));
+  update_admission(elapsed);
+}
+
+void CpuController::update_admission(Duration elapsed) {
+  CpuLimits& limits = environment_.cpu_limits;
+  double& capacity = limits.browser_byte_rate;
+  const bool is_full = base_overload_ratio_ > kFullOverloadRatio;
+  // A saturated loop that runs its timers on time still serves its sessions.
+  limits.is_late = is_full && elapsed > 2 * kUpdateInterval;
+  if (!is_full && std::isinf(capacity)) return;
+  environment_.counters.increment("cpu.full_ms", elapsed / 1ms);
+  const double viewer_rate = cell::kTuning.expected_byte_rate;
+  const double used_rate = std::max(get_browser_byte_rate_(), viewer_rate);
+  if (is_full) {
+    capacity =
+        std::max(std::min(capacity, used_rate) * (1 - kCapacityDecrease * to_seconds(elapsed)),
+                 kMinCapacityRatio * used_rate);
+  } else if (base_overload_ratio_ < kFullOverloadRatio / 2) {
+    const double increase = kCapacityIncrease * capacity + 2 * viewer_rate;
+    capacity += increase * to_seconds(elapsed);
+    // Refused pages retry twice a second, so spare capacity means that none is waiting.
+    if (capacity > used_rate + 2 * increase) capacity = HUGE_VAL;
+  }
+}
+
+}  // namespace ridgecast

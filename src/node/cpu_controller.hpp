@@ -1,0 +1,33 @@
+#pragma once
+
+#include "base/environment.hpp"
+
+namespace ridgecast {
+
+/// Sheds a pole's load while its event loop is behind, by setting Environment::cpu_limits. It drops
+/// enhancement layers, then stops capturing, then admits no further browser, and last ends the
+/// newest sessions. It restores them in the reverse order. journal/cpu-capacity.md has the
+/// measurements.
+class CpuController {
+ public:
+  /// `get_browser_byte_rate` returns the bytes a second of the admitted browsers' base layers.
+  CpuController(Environment& environment, std::function<double()> get_browser_byte_rate);
+
+ private:
+  void update_limits();
+  /// `elapsed` is the time since the previous update.
+  void update_admission(Duration elapsed);
+
+  Environment& environment_;
+  std::function<double()> get_browser_byte_rate_;
+  /// The layer limit. Above the highest layer it is a reserve that absorbs a single stall, and
+  /// below 1 the shortage that remains with base layers alone.
+  double level_;
+  /// The recent share of the time for which the loop was behind, with base layers alone.
+  double base_overload_ratio_ = 0;
+  Duration overload_time_ = environment_.read_overload_time();
+  TimePoint updated_at_ = environment_.now();
+  Timer timer_{environment_.scheduler, [this] { update_limits(); }};
+};
+
+}  // namespace ridgecast
