@@ -25,6 +25,8 @@ constexpr SiteTime kKeyExpiryWarningPeriod = 48h;
 /// A pole's sessions raise an alert beyond both of these limits.
 constexpr std::int64_t kMaxBadSessionCount = 9;
 constexpr std::int64_t kMaxBadSessionPercent = 10;
+/// A start or a download keeps a sound pole behind for less of a minute.
+constexpr std::uint8_t kMinCpuShortageSeconds = 15;
 constexpr std::size_t kMaxListedLabelCount = 5;
 
 using NodeGroup = std::vector<const PoleStatus*>;
@@ -203,6 +205,13 @@ std::vector<Alert> find_report_alerts(NodeId id, const PoleReport& report) {
   } else if (busy >= kSaturatedBusyPercent) {
     add_alert(saturation, false,
               fmt::format("Channel {}% busy. Look for a crowd or interference.", busy));
+  }
+  if (report.cpu.limited_seconds >= kMinCpuShortageSeconds) {
+    add_alert(
+        cpu, false,
+        fmt::format("Short of CPU: it limits {}. Check its temperature and its other "
+                    "processes, or add a pole beside it.",
+                    report.cpu.full_seconds > 0 ? "its layers and its viewers" : "its layers"));
   }
   if (report.refusal_count > 0) {
     add_alert(

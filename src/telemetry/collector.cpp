@@ -300,10 +300,11 @@ void Collector::send_interest(Entry& entry) {
       make_report_prefix(trust_.get_site_certificate()->prefix, entry.status.id)
           .append_number(kExtendedNonceType, environment_.random.draw_bits()));
   const auto lifetime = duration_cast<std::chrono::milliseconds>(get_report_lifetime());
-  datagrams_.send_datagram(
-      entry.status.id, DatagramPort::telemetry,
-      ndn::encode_interest(
-          {.name = entry.pending_names.back(), .can_be_prefix = true, .lifetime = lifetime}));
+  datagrams_.send_datagram(entry.status.id, DatagramPort::telemetry,
+                           ndn::encode_interest({.name = entry.pending_names.back(),
+                                                 .can_be_prefix = true,
+                                                 .must_be_fresh = true,
+                                                 .lifetime = lifetime}));
 }
 
 void Collector::accept_report(Entry& entry, const ndn::Data& data) {

@@ -16,10 +16,12 @@ constexpr std::uint8_t kFragmentType = 7;
 void visit_report_members(ReportFormat format, const auto& visit) {
   using namespace boost::mp11;
   using AllMembers = Members<PoleReport>;
-  using ExtendedMembers = mp_take_c<AllMembers, mp_size<AllMembers>::value - 3>;
+  using FragmentedMembers = mp_take_c<AllMembers, mp_size<AllMembers>::value - 1>;
+  using ExtendedMembers = mp_take_c<AllMembers, mp_size<FragmentedMembers>::value - 3>;
   using BasicMembers = mp_take_c<AllMembers, mp_size<ExtendedMembers>::value - 2>;
   if (format == ReportFormat::basic) mp_for_each<BasicMembers>(visit);
   if (format == ReportFormat::extended) mp_for_each<ExtendedMembers>(visit);
+  if (format == ReportFormat::fragmented) mp_for_each<FragmentedMembers>(visit);
   if (format == ReportFormat::full) mp_for_each<AllMembers>(visit);
 }
 

@@ -105,6 +105,15 @@ struct FeedDelayReport {
 };
 BOOST_DESCRIBE_STRUCT(FeedDelayReport, (), (feed, delay_milliseconds, cause))
 
+/// For how many of the last 60 seconds a pole's CPU has limited its layers, and its admission.
+struct CpuReport {
+  std::uint8_t limited_seconds = 0;
+  std::uint8_t full_seconds = 0;
+
+  bool operator==(const CpuReport&) const = default;
+};
+BOOST_DESCRIBE_STRUCT(CpuReport, (), (limited_seconds, full_seconds))
+
 /// The measurements of one pole or publisher. The order of the described members is the wire
 /// format.
 struct PoleReport {
@@ -143,6 +152,8 @@ struct PoleReport {
   std::uint16_t access_channel_id = 0;
   std::vector<ExpiredKey> expired_keys;
   std::vector<FeedDelayReport> feed_delays;  ///< The longest first.
+  // ReportFormat::fragmented ends here.
+  CpuReport cpu;
 
   bool operator==(const PoleReport&) const = default;
 };
@@ -153,7 +164,7 @@ BOOST_DESCRIBE_STRUCT(PoleReport, (),
                        refusal_count, min_layer_count, max_layer_count, cache_used_bytes,
                        cache_limit_bytes, custody_used_bytes, custody_limit_bytes,
                        lost_segment_count, links, lost_poles, publishing, release, audience,
-                       lost_positions, access_channel_id, expired_keys, feed_delays))
+                       lost_positions, access_channel_id, expired_keys, feed_delays, cpu))
 
 /// The content of a report's Data packet. Carrying the signer's certificate costs less airtime than
 /// fetching it would.
@@ -165,8 +176,8 @@ struct ReportContent {
 /// A report's first byte. Poles of different releases must read each other's reports during a
 /// rollout, so an Interest asks for `extended` by ending in a component of kExtendedNonceType. A
 /// pole that does not know that format ignores the type. With CanBePrefix as well, it asks for
-/// `full`, and accepts ReportFragments.
-enum class ReportFormat : std::uint8_t { basic = 2, extended = 3, full = 4 };
+/// `fragmented`, and accepts ReportFragments. With MustBeFresh too, it asks for `full`.
+enum class ReportFormat : std::uint8_t { basic = 2, extended = 3, fragmented = 4, full = 5 };
 inline constexpr std::uint16_t kExtendedNonceType = ndn::component_type::kSequenceNumber;
 
 Bytes encode_report(const ReportContent& content, ReportFormat format = ReportFormat::full);

@@ -51,6 +51,7 @@ PoleSampler::PoleSampler(Node& node, const NeighborRoster& roster, PoleDetails d
 
 void PoleSampler::record_samples() {
   refusal_totals_.push_back(count_refusals(node_.get_environment().counters));
+  cpu_limits_.push_back(node_.get_environment().cpu_limits);
   PoleReport report;
   sample_radios(report);
   backbone_busy_percents_.push_back(report.backbone_busy_percent);
@@ -74,6 +75,10 @@ PoleReport PoleSampler::sample_pole(const std::vector<StreamPtr>& live_streams) 
   report.is_battery_unreadable = details_.has_battery && !report.battery_percent;
   report.refusal_count = refusal_totals_.back() - refusal_totals_.front();
   report.backbone_sustained_percent = std::ranges::min(backbone_busy_percents_);
+  for (const CpuLimits& limits : cpu_limits_) {
+    report.cpu.limited_seconds += std::isfinite(limits.layer_limit) ? 1 : 0;
+    report.cpu.full_seconds += std::isfinite(limits.browser_byte_rate) ? 1 : 0;
+  }
   sample_radios(report);
   sample_custody(report);
   sample_links(report);

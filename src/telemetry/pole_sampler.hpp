@@ -39,6 +39,7 @@ class PoleSampler {
   LossWindow loss_window_;
   boost::circular_buffer<Percent> backbone_busy_percents_{3};
   boost::circular_buffer<std::uint64_t> refusal_totals_{60};
+  boost::circular_buffer<CpuLimits> cpu_limits_{60};
 };
 
 }  // namespace ridgecast::telemetry

@@ -98,7 +98,8 @@ Buffer TelemetryService::sign_report(const ndn::Interest& interest, PoleReport r
   const ndn::Name& name = interest.name;
   ReportFormat format = ReportFormat::basic;
   if (name.get_component(name.size() - 1).type == kExtendedNonceType)
-    format = interest.can_be_prefix ? ReportFormat::full : ReportFormat::extended;
+    format = interest.can_be_prefix ? ReportFormat::fragmented : ReportFormat::extended;
+  if (format == ReportFormat::fragmented && interest.must_be_fresh) format = ReportFormat::full;
   const auto encode_content = [&] {
     return encode_report({report, identity_.certificate->packet}, format);
   };
@@ -107,8 +108,9 @@ Buffer TelemetryService::sign_report(const ndn::Interest& interest, PoleReport r
     Buffer packet = sign_data({.name = name, .content = content}, identity_);
     const std::size_t overhead = packet.size() - content.size();
     const std::size_t min_size = overhead + identity_.certificate->packet.size() + kMinReportSize;
-    const std::size_t max_size =
-        format == ReportFormat::full ? std::max(kMaxDatagramSize, min_size) : kMaxDatagramSize;
+    const std::size_t max_size = format >= ReportFormat::fragmented
+                                     ? std::max(kMaxDatagramSize, min_size)
+                                     : kMaxDatagramSize;
     bool has_shrunk = false;
     while (encode_content().size() + overhead > max_size && shrink_report(report))
       has_shrunk = true;

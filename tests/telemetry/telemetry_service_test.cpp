@@ -330,6 +330,15 @@ TEST_F(TelemetryServiceTest, ManyBadSessionsRaiseAnAlert) {
   EXPECT_EQ(watch_alerts(), std::vector{AlertCause::bad_sessions});
 }
 
+TEST_F(TelemetryServiceTest, ALastingShortageOfCpuHasAnAlert) {
+  CpuLimits& limits = mesh.get_node(3).get_environment().cpu_limits;
+  limits.layer_limit = 2;
+  EXPECT_TRUE(watch_alerts(10s).empty());
+  EXPECT_EQ(watch_alerts(15s), std::vector{AlertCause::cpu});
+  limits = {};
+  EXPECT_TRUE(watch_alerts(60s).empty());
+}
+
 TEST_F(TelemetryServiceTest, AnEarlierReleaseIsAnsweredInItsOwnFormat) {
   Router& router = mesh.get_node(2).get_router();
   Bytes content;
