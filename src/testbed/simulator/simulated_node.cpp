@@ -3,6 +3,12 @@
 #include "testbed/driver/model_device.hpp"
 
 namespace ridgecast::testbed {
+namespace {
+
+/// A socket's buffer holds about this much of a busy pole's input.
+constexpr Duration kMaxSocketDelay = 500ms;
+
+}  // namespace
 
 class SimulatedNode::Device final : public ModelDevice {
  public:
@@ -16,9 +22,11 @@ class SimulatedNode::Device final : public ModelDevice {
   const LinkStatistics& get_radio_sample() const override { return port_.statistics; }
   void submit_frame(NodeIndex destination, Frame&& frame, AccessCategory category) override {
     const Duration now = owner_.scheduler_.now().time_since_epoch();
+    ModelFrame audited = create_audited_frame(owner_.services_.auditor, port_, now, destination,
+                                              std::move(frame), category, owner_.output_.history);
+    if (owner_.cpu_) owner_.cpu_->charge_transmission(audited);
     append_submission(owner_.output_.submissions[port_.medium_index], port_, now,
-                      create_audited_frame(owner_.services_.auditor, port_, now, destination,
-                                           std::move(frame), category, owner_.output_.history));
+                      std::move(audited));
   }
 
   SimulatedNode& owner_;
@@ -36,7 +44,10 @@ struct SimulatedNode::PoweredState {
                         [this, start = owner.workload_spec_.wall_clock_start] {
                           return recorder.read_wall_clock(start);
                         },
-                    .interner = &owner.services_.interner},
+                    .interner = &owner.services_.interner,
+                    .read_overload_time =
+                        owner.cpu_ ? std::bind_front(&CpuModel::get_overload_time, owner.cpu_.get())
+                                   : std::function<Duration()>()},
         node(owner.config_, environment, create_devices(owner), owner.services_.strategy),
         workload(owner.workload_spec_, node, list_kernel_ports(devices), recorder,
                  owner.services_.digest_cache) {}
@@ -69,7 +80,10 @@ SimulatedNode::SimulatedNode(const SitePlan& plan, NodeConfig config,
       ports_(ports),
       workload_spec_(create_workload_spec(plan, ports.front()->node, services.strategy_name)),
       random_(derive_seed(plan.settings.seed, "node", workload_spec_.node)),
-      config_(std::move(config)) {}
+      config_(std::move(config)) {
+  if (config_.role == NodeRole::relay && plan.settings.relay_cpu_percent > 0)
+    cpu_ = std::make_unique<CpuModel>(plan.settings.relay_cpu_percent / 100);
+}
 
 SimulatedNode::~SimulatedNode() { power_off(); }
 
@@ -113,6 +127,11 @@ void SimulatedNode::add_to_inbox(const Notification& notification) {
 
 Duration SimulatedNode::get_next_event_time() const {
   if (!powered_ || is_paused_) return kNever;
+  return cpu_ ? std::max(get_ready_time(), cpu_->get_free_time().time_since_epoch())
+              : get_ready_time();
+}
+
+Duration SimulatedNode::get_ready_time() const {
   return std::min(scheduler_.get_next_expiry().time_since_epoch(),
                   inbox_.empty() ? kNever : inbox_.front().time);
 }
@@ -130,7 +149,7 @@ const Notification& SimulatedNode::address_notification(Delivery delivery) const
 void SimulatedNode::run_until(Duration end, std::span<const Delivery> deliveries) {
   if (!powered_) return;
   const auto get_time = [](Delivery delivery) { return delivery.notification->time; };
-  const bool can_skip_inbox = !is_paused_ && inbox_.empty() && !deliveries.empty() &&
+  const bool can_skip_inbox = !is_paused_ && !cpu_ && inbox_.empty() && !deliveries.empty() &&
                               get_time(deliveries.back()) < end &&
                               std::ranges::is_sorted(deliveries, {}, get_time);
   for (const Delivery delivery : deliveries) {
@@ -138,14 +157,43 @@ void SimulatedNode::run_until(Duration end, std::span<const Delivery> deliveries
     can_skip_inbox ? deliver_notification(notification) : add_to_inbox(notification);
   }
   if (is_paused_) return;
+  if (cpu_) return run_cpu_until(end);
   auto next = inbox_.begin();
   for (; next != inbox_.end() && next->time < end; ++next) deliver_notification(*next);
   inbox_.erase(inbox_.begin(), next);
   scheduler_.run_until(TimePoint(end - 1us));
 }
 
+void SimulatedNode::run_cpu_until(Duration end) {
+  while (true) {
+    const Duration ready_at = get_ready_time();
+    const TimePoint now = std::max({TimePoint(ready_at), cpu_->get_free_time(), scheduler_.now()});
+    if (now >= TimePoint(end)) return;
+    cpu_->begin_turn(TimePoint(ready_at), now);
+    // As in EventLoop, the input precedes the overdue timers.
+    Timer input_timer(scheduler_, [&] {
+      auto next = inbox_.begin();
+      for (; next != inbox_.end() && TimePoint(next->time) <= now; ++next) {
+        if (next->frames && now > TimePoint(next->time + kMaxSocketDelay)) {
+          powered_->environment.counters.increment("drop.socket_overflow");
+          continue;
+        }
+        cpu_->charge_reception(*next);
+        dispatch_notification(*next);
+      }
+      inbox_.erase(inbox_.begin(), next);
+    });
+    input_timer.start_after(0s);
+    scheduler_.advance_to(now);
+  }
+}
+
 void SimulatedNode::deliver_notification(const Notification& notification) {
   scheduler_.run_until(TimePoint(notification.time));
+  dispatch_notification(notification);
+}
+
+void SimulatedNode::dispatch_notification(const Notification& notification) {
   Node& node = powered_->node;
   Device& device = *powered_->devices[notification.face];
   if (!notification.frames) return device.report_device_event(notification, node);

@@ -3,6 +3,7 @@
 #include "base/memory_storage.hpp"
 #include "base/prefetch.hpp"
 #include "testbed/driver/site_run.hpp"
+#include "testbed/simulator/cpu_model.hpp"
 #include "testbed/simulator/simulator.hpp"
 #include "testbed/workload/workload.hpp"
 
@@ -65,11 +66,19 @@ class SimulatedNode {
 
   const Notification& address_notification(Delivery delivery) const;
   void add_to_inbox(const Notification& notification);
+  /// Returns the time of the first timer or notification, whether or not the CPU is free then.
+  Duration get_ready_time() const;
+  /// Runs the events before `end` as `cpu_` has time for them.
+  void run_cpu_until(Duration end);
+  void dispatch_notification(const Notification& notification);
+  /// Runs the timers up to the time of `notification` first.
   void deliver_notification(const Notification& notification);
 
   std::unique_ptr<PoweredState> powered_;
   NodeIndex index_;
   bool is_paused_ = false;
+  /// Null if the CPU is unlimited.
+  std::unique_ptr<CpuModel> cpu_;
   /// By time, then by order of arrival.
   std::vector<Notification> inbox_;
   Scheduler scheduler_;
