@@ -133,8 +133,10 @@ def measure_pole(site: Site, options: argparse.Namespace) -> dict[str, Any]:
     viewers = wait_for_crowd(crowd)
     layer_counts = [segment["layers"] for viewer in viewers for segment in viewer.segments]
     relayed_counts = list(map(int, relayed_path.read_text().split()))
+    status = festival.pole.get_status()
     return result | {
         "good_count": sum(viewer.is_good() for viewer in viewers),
+        "admitted_count": sum(viewer.is_admitted() for viewer in viewers),
         "unstarted_count": sum(viewer.startup_s is None for viewer in viewers),
         "slow_start_count": sum((viewer.startup_s or 0) > 2 for viewer in viewers),
         "frozen_count": sum(viewer.frozen_s > 0.01 * viewer.watched_s for viewer in viewers),
@@ -142,7 +144,8 @@ def measure_pole(site: Site, options: argparse.Namespace) -> dict[str, Any]:
         "viewer_layers": round(statistics.mean(layer_counts or [0]), 2),
         "relayed_layers": round(statistics.mean(relayed_counts or [0]), 2),
         "max_client_stall_s": round(max(viewer.max_timer_lag_s for viewer in viewers), 2),
-        "counters": festival.pole.get_status()["counters"],
+        "counters": status["counters"],
+        "drops": status["drops"],
     }
 
 

@@ -19,9 +19,11 @@ constexpr double kMaxLevel = kMaxLayerCount + 2;
 constexpr double kMinLevel = 0.5;
 /// The time constant of the overload with base layers alone. It outlasts the layers that were
 /// requested before the level fell.
-constexpr Duration kAveragingTime = 2 * kSegmentDuration;
-/// No browser is admitted above this share of the time behind, and more are below half of it.
-constexpr double kFullOverloadRatio = 0.6;
+constexpr Duration kAveragingTime = 3s;
+/// No browser is admitted above the first share of the time behind, and more are below the second.
+/// The viewers of one feed get their segments in one burst, so a loop that keeps up can reach that.
+constexpr double kFullOverloadRatio = 0.7;
+constexpr double kSpareOverloadRatio = 0.5;
 /// The relative changes of the browsers' capacity in a second.
 constexpr double kCapacityDecrease = 0.05;
 constexpr double kCapacityIncrease = 0.1;
@@ -75,7 +77,7 @@ void CpuController::update_admission(Duration elapsed) {
     capacity =
         std::max(std::min(capacity, used_rate) * (1 - kCapacityDecrease * to_seconds(elapsed)),
                  kMinCapacityRatio * used_rate);
-  } else if (base_overload_ratio_ < kFullOverloadRatio / 2) {
+  } else if (base_overload_ratio_ < kSpareOverloadRatio) {
     const double increase = kCapacityIncrease * capacity + 2 * viewer_rate;
     capacity += increase * to_seconds(elapsed);
     // Refused pages retry twice a second, so spare capacity means that none is waiting.
