@@ -10,11 +10,11 @@ namespace {
 
 constexpr Duration kUpdateInterval = 250ms;
 /// The level settles where the loop is behind for this share of the time.
-constexpr double kTargetOverloadRatio = 0.05;
+constexpr double kTargetOverloadRatio = 0.025;
 /// The layers that the level loses for each second that the loop is behind.
-constexpr double kLayerGain = 2;
+constexpr double kLayerGain = 4;
 /// The reserve exceeds what the longest stall that BacklogMeter counts can take.
-constexpr double kMaxLevel = kMaxLayerCount + 2;
+constexpr double kMaxLevel = kMaxLayerCount + kLayerGain;
 /// Below 1, capturing stops. Admission is limited only at this level.
 constexpr double kMinLevel = 0.5;
 /// The time constant of the overload with base layers alone. It outlasts the layers that were
@@ -22,8 +22,8 @@ constexpr double kMinLevel = 0.5;
 constexpr Duration kAveragingTime = 3s;
 /// No browser is admitted above the first share of the time behind, and more are below the second.
 /// The viewers of one feed get their segments in one burst, so a loop that keeps up can reach that.
-constexpr double kFullOverloadRatio = 0.7;
-constexpr double kSpareOverloadRatio = 0.5;
+constexpr double kFullOverloadRatio = 0.85;
+constexpr double kSpareOverloadRatio = 0.8;
 /// The relative changes of the browsers' capacity in a second.
 constexpr double kCapacityDecrease = 0.05;
 constexpr double kCapacityIncrease = 0.1;

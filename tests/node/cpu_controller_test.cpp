@@ -44,7 +44,7 @@ TEST_F(CpuControllerTest, ShedsLayersThenCaptureThenNewViewersThenSessions) {
     for (int step = 0; step < 100 && !condition(); ++step) run_loop(250ms, /*is_behind=*/true);
     EXPECT_TRUE(condition());
   };
-  run_until_true([&] { return limits.layer_limit < 2; });
+  run_until_true([&] { return limits.layer_limit < 3; });
   EXPECT_TRUE(limits.is_capture_allowed);
   run_until_true([&] { return !limits.is_capture_allowed; });
   EXPECT_EQ(limits.layer_limit, 1);
@@ -68,7 +68,7 @@ TEST_F(CpuControllerTest, RestoresViewersBeforeLayers) {
     run_loop(1s, /*is_behind=*/false);
   }
   EXPECT_EQ(limits.browser_byte_rate, HUGE_VAL);
-  run_loop(60s, /*is_behind=*/false);
+  run_loop(40s, /*is_behind=*/false);
   EXPECT_EQ(limits.layer_limit, HUGE_VAL);
   EXPECT_TRUE(limits.is_capture_allowed);
 }
