@@ -22,13 +22,15 @@ constexpr double kMinLevel = 0.5;
 constexpr Duration kAveragingTime = 3s;
 /// No browser is admitted above the first share of the time behind, and more are below the second.
 /// The viewers of one feed get their segments in one burst, so a loop that keeps up can reach that.
-constexpr double kFullOverloadRatio = 0.85;
-constexpr double kSpareOverloadRatio = 0.8;
+constexpr double kFullOverloadRatio = 0.75;
+constexpr double kSpareOverloadRatio = 0.7;
+/// Above this share the loop has not caught up for seconds, so the viewers' buffers are draining.
+constexpr double kLateOverloadRatio = 0.98;
 /// The relative changes of the browsers' capacity in a second.
 constexpr double kCapacityDecrease = 0.05;
 constexpr double kCapacityIncrease = 0.1;
 /// The overload may have another cause than the sessions, so the capacity stays above this share of
-/// their rate. It falls further only as late segments make the cell end some.
+/// their rate. It falls further only as the cell ends some.
 constexpr double kMinCapacityRatio = 0.9;
 
 }  // namespace
@@ -60,15 +62,14 @@ void CpuController::update_limits() {
   if (level_ < kMaxLayerCount) environment_.counters.increment("cpu.limited_ms", elapsed / 1ms);
   base_overload_ratio_ = std::lerp(base_overload_ratio_, level_ == kMinLevel ? overload_ratio : 0,
                                    to_seconds(elapsed) / to_seconds(kAveragingTime));
-  update_admission(elapsed);
+  update_admission(overload_ratio, elapsed);
 }
 
-void CpuController::update_admission(Duration elapsed) {
+void CpuController::update_admission(double overload_ratio, Duration elapsed) {
   CpuLimits& limits = environment_.cpu_limits;
   double& capacity = limits.browser_byte_rate;
   const bool is_full = base_overload_ratio_ > kFullOverloadRatio;
-  // A saturated loop that runs its timers on time still serves its sessions.
-  limits.is_late = is_full && elapsed > 2 * kUpdateInterval;
+  limits.is_late = base_overload_ratio_ > kLateOverloadRatio;
   if (!is_full && std::isinf(capacity)) return;
   environment_.counters.increment("cpu.full_ms", elapsed / 1ms);
   const double viewer_rate = cell::kTuning.expected_byte_rate;
@@ -79,7 +80,7 @@ void CpuController::update_admission(Duration elapsed) {
                  kMinCapacityRatio * used_rate);
   } else if (base_overload_ratio_ < kSpareOverloadRatio) {
     const double increase = kCapacityIncrease * capacity + 2 * viewer_rate;
-    capacity += increase * to_seconds(elapsed);
+    capacity += increase * to_seconds(elapsed) * (1 - overload_ratio);
     // Refused pages retry twice a second, so spare capacity means that none is waiting.
     if (capacity > used_rate + 2 * increase) capacity = HUGE_VAL;
   }

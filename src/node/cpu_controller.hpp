@@ -15,8 +15,8 @@ class CpuController {
 
  private:
   void update_limits();
-  /// `elapsed` is the time since the previous update.
-  void update_admission(Duration elapsed);
+  /// `overload_ratio` is the share of `elapsed` for which the loop was behind.
+  void update_admission(double overload_ratio, Duration elapsed);
 
   Environment& environment_;
   std::function<double()> get_browser_byte_rate_;

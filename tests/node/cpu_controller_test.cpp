@@ -51,13 +51,11 @@ TEST_F(CpuControllerTest, ShedsLayersThenCaptureThenNewViewersThenSessions) {
   EXPECT_EQ(limits.browser_byte_rate, HUGE_VAL);
   run_until_true([&] { return limits.browser_byte_rate != HUGE_VAL; });
   EXPECT_LT(limits.browser_byte_rate, 100 * kViewerByteRate);
-  // Saturation alone ends no session, however long it lasts.
-  run_loop(60s, /*is_behind=*/true);
   EXPECT_FALSE(limits.is_late);
+  run_until_true([&] { return limits.is_late; });
+  // The capacity follows the sessions down, and does not fall ahead of them.
+  run_loop(60s, /*is_behind=*/true);
   EXPECT_DOUBLE_EQ(limits.browser_byte_rate, 90 * kViewerByteRate);
-  overload_time += 800ms;
-  scheduler.advance_to(scheduler.now() + 800ms);
-  EXPECT_TRUE(limits.is_late);
 }
 
 TEST_F(CpuControllerTest, RestoresViewersBeforeLayers) {
