@@ -37,8 +37,10 @@ constexpr bool is_within_bounds(const AccessEdca& edca) {
          edca.phone.aifs_slot_count >= 2;
 }
 
+/// With the standard's CWmin of 15, dozens of phones that acknowledge at once collide, and starve
+/// the pole's lower queues. See journal/access-edca.md.
 inline constexpr AccessEdca kAccessEdca{.pole = {{{1, 7, 15}, {2, 15, 1023}, {6, 15, 1023}}},
-                                        .phone = {2, 15, 1023}};
+                                        .phone = {2, 63, 1023}};
 static_assert(is_within_bounds(kAccessEdca));
 
 }  // namespace ridgecast
