@@ -88,7 +88,7 @@ def write_initramfs(path: Path, release: str, directory: Path, init_script: str)
         for name in ("bin", "sbin", "lib", "lib64"):
             (root / "usr" / name).mkdir(parents=True)
             (root / name).symlink_to(f"usr/{name}")
-        built_programs = [*BIN.iterdir(), BIN.parent / "test-bin/wifi_probe"]
+        built_programs = [*BIN.iterdir(), *BIN.parent.glob("test-bin/*_probe")]
         for program in built_programs:
             destination = root / program.relative_to("/")
             destination.parent.mkdir(parents=True, exist_ok=True)

@@ -6,7 +6,7 @@ import signal
 from pathlib import Path
 
 from mesh import Site
-from programs import BIN, ROOT, read_daemon_state, run_ridgecast, wait_until
+from programs import BIN, ROOT, read_daemon_state, run_ridgecast, run_ridgecast_json, wait_until
 
 SCENARIO = ROOT / "scenarios/smoke.toml"
 NODE_COUNT = 31
@@ -43,6 +43,24 @@ def test_interrupted_emulation_leaves_no_process(site: Site, tmp_path: Path) -> 
     emulator.send_signal(signal.SIGINT)
     assert emulator.wait(timeout=60) == 1
     assert list_daemon_states(tmp_path) == ["ended"] * NODE_COUNT
+
+
+def test_emulated_poles_capture_their_neighbors_frames(site: Site, tmp_path: Path) -> None:
+    emulator = site.start_process(
+        BIN / "ridgecast", "emulate", SCENARIO, "--client", "node", "--output", tmp_path
+    )
+
+    def has_captured(socket_path: Path) -> bool:
+        status = run_ridgecast_json("status", "--socket", socket_path, expected_status=None)
+        return "forwarder.captured_frames" in status.get("counters", {})
+
+    wait_until(
+        lambda: any(map(has_captured, tmp_path.glob("nodes/pole-*/control.sock"))),
+        "a captured frame",
+        timeout=120,
+    )
+    emulator.send_signal(signal.SIGINT)
+    emulator.wait(timeout=60)
 
 
 def test_unknown_scenario_key_is_named_with_its_line(tmp_path: Path) -> None:
