@@ -17,5 +17,5 @@ A repair needs evidence that other pages are requesting the backlog.
 
 **Not kept.** A node that returns to its old position if a skip brings nothing changed no run of 72, once the lookup obeyed the rule.
 
-**Tests.** That test, unchanged, which failed without the fix. `OverloadedChainKeepsPagesToItsDeficitOnAverage` is expected to fail.
+**Tests.** That test, unchanged, which failed without the fix. `OverloadedChainKeepsPagesToItsDeficitOnEverySeed` is expected to fail.
 `tests/cases/gateway/page_stays_behind_after_wifi_gap_on_slow_path.py` shows what the rule for pages broke.

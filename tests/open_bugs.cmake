@@ -47,7 +47,7 @@ set(open_bug_tests
     # On some of six seeds, a jam on a side branch stalls over 1% of the viewers.
     promises.JamCollapseTest.AJamOnASideBranchSparesAFullMainField
     # On a chain that carries 78% of the base layer, some pages are frozen far longer than 22%.
-    promises.SpareCapacityTest.OverloadedChainKeepsPagesToItsDeficitOnAverage
+    promises.SpareCapacityTest.OverloadedChainKeepsPagesToItsDeficitOnEverySeed
     # After an outage, two poles at 85% of their capacity do not resume all viewers within 10 s.
     promises.CrowdRecoveryTest.TwoNearlyFullPolesResumeAllTheirViewers
 )

@@ -60,13 +60,13 @@ TEST(SpareCapacityTest, OverloadedChainKeepsToItsDeficitOnMostSeeds) {
   EXPECT_LT(ratios[ratios.size() / 2], kOverloadedChainDeficit) << testing::PrintToString(ratios);
 }
 
-TEST(SpareCapacityTest, OverloadedChainKeepsPagesToItsDeficitOnAverage) {
-  constexpr unsigned kSeedCount = 9;
-  double sum = 0;
-  for (unsigned seed_offset = 0; seed_offset < kSeedCount; ++seed_offset)
-    sum +=
-        measure_worst_stall_ratio_on_overloaded_chain(seed_offset, {.client = ClientType::browser});
-  EXPECT_LT(sum / kSeedCount, kOverloadedChainDeficit);
+TEST(SpareCapacityTest, OverloadedChainKeepsPagesToItsDeficitOnEverySeed) {
+  for (unsigned seed_offset = 0; seed_offset < 9; ++seed_offset) {
+    ASSERT_LT(
+        measure_worst_stall_ratio_on_overloaded_chain(seed_offset, {.client = ClientType::browser}),
+        kOverloadedChainDeficit)
+        << "seed offset " << seed_offset;
+  }
 }
 
 TEST(SpareCapacityTest, PathBesideAHiddenFlowHasTenPercentAndPlaysWithoutAStall) {

@@ -67,8 +67,10 @@ TEST(BeaconReport, ArrivesAfter110MillisecondsForEachChannelAndCostsControlAirti
   site.run_for(1s);
   const Notification report = site.list_reports().at(0);
   EXPECT_EQ(std::tie(report.node, report.face, report.sender), std::tuple(0, 1, kPhone));
-  // The request starts at 1 ms. Both frames and one backoff take under 0.5 ms, and `delay` 1 ms.
-  EXPECT_EQ(report.time / 500us, 332ms / 500us);
+  // The request starts at 1 ms, and `delay` takes 1 ms. Both frames take under 365 µs, and the
+  // phone backs off once.
+  EXPECT_GE(report.time, 332ms);
+  EXPECT_LT(report.time, 332365us + kAccessEdca.phone.min_window * kSlotTime);
   // 62 and 99 bytes, with 64 of headers at 150 Mbit/s.
   EXPECT_EQ(site.list_events<AirtimeSample>(0).at(0).control, 80us + 7us);
   EXPECT_EQ(site.list_events<AirtimeSample>(kPhone).at(0).control, 80us + 9us);
