@@ -75,7 +75,7 @@ def main() -> None:
         start_feed_probe("watch", label)
     observe_phase()  # The poles find out that they can capture.
     observations: dict[str, Any] = {"capturing": observe_phase()}
-    label = max(POLES, key=lambda label: observations["capturing"][label]["capture_rate"])
+    label = max(POLES, key=lambda label: float(observations["capturing"][label]["capture_rate"]))
     observations["status"] = run_ridgecast("status", "--socket", get_socket_path(label)).stdout
 
     for label in POLES:

@@ -33,7 +33,7 @@ def observations(module_site: Site) -> Any:
 
 def test_a_pole_plays_more_video_than_was_addressed_to_it(observations: Any) -> None:
     poles = observations["capturing"].values()
-    listener = min(poles, key=lambda pole: pole["received_bytes"] / pole["video_bytes"])
+    listener = min(poles, key=lambda pole: float(pole["received_bytes"] / pole["video_bytes"]))
     # With its headers, a pole's own copy gives 1.16. The share of repair depends on the tree.
     assert listener["received_bytes"] < 0.8 * listener["video_bytes"]
     assert listener["capture_rate"] > 0
