@@ -64,7 +64,9 @@ const crewConfig = {
   build: {
     assetsInlineLimit: 0,
     rollupOptions: {
-      input: ["operator.html", "crew.html", "poster.html", "404.html"].map(resolvePath),
+      input: ["operator.html", "crew.html", "screen.html", "poster.html", "404.html"].map(
+        resolvePath,
+      ),
     },
   },
 };

@@ -103,6 +103,9 @@ void enrol_device(const EnrolOptions& options) {
     std::filesystem::remove(certificate_path);
     throw;
   }
+  std::string text = options.image_path.empty() ? format_terminal_code(code)
+                                                : "Wrote " + options.image_path.string() + ".\n";
+  if (options.scope == CrewScope::screen) text += "With no camera, open this link:\n" + url + '\n';
   options.print_result(
       {{"url", url},
        {"certificate", certificate_path},
@@ -111,9 +114,7 @@ void enrol_device(const EnrolOptions& options) {
       fmt::format("{}\nScan the code with the device, on the site's Wi-Fi. It holds a private key: "
                   "show it to nobody else.\nIt is valid until {}. To end it sooner, run "
                   "'ridgecast revoke {}'.",
-                  options.image_path.empty() ? format_terminal_code(code)
-                                             : "Wrote " + options.image_path.string() + ".",
-                  format_time(identity.certificate->not_after), certificate_path.string()));
+                  text, format_time(identity.certificate->not_after), certificate_path.string()));
 }
 
 }  // namespace
@@ -122,7 +123,7 @@ void add_enrol_command(CLI::App& app) {
   auto [command, options] =
       add_command(app,
                   {"enrol",
-                   "Issue the credential of a crew's tablet as a QR code",
+                   "Issue the credential of a crew's tablet or a screen as a QR code",
                    {"ridgecast enrol desk-1 --replays /hartwell/replay",
                     "ridgecast enrol safety-1 --safety --days 3 --output safety-1.svg"}},
                   enrol_device);
@@ -140,6 +141,8 @@ void add_enrol_command(CLI::App& app) {
         fmt::format("--{}", to_string(scope)), [&selected, scope] { selected = scope; }, help);
   };
   add_scope_flag(CrewScope::safety, "Send and clear safety announcements");
+  add_scope_flag(CrewScope::screen, "Show an assigned stage, with priority over phones");
+  add_scope_flag(CrewScope::director, "Assign the stages of screens");
   command.add_option("--days", options.valid_days, "Validity")
       ->check(CLI::Range(1, 36500))
       ->capture_default_str();

@@ -27,6 +27,7 @@ int main(int argc, char** argv) {
   add_fleet_command(app);
   add_publish_command(app);
   add_cut_command(app);
+  add_restream_command(app);
   add_get_command(app);
   add_export_command(app);
   return run_command_line(app, argc, argv);

@@ -56,6 +56,8 @@ struct TransportUsage {
   std::size_t viewer_count = 0;
 };
 
+inline constexpr Duration kPriorityLifetime = 15s;
+
 /// Returns the length so far of a stream that this node is writing, or nothing.
 using SegmentCounter = std::function<std::optional<SegmentNumber>(StreamId)>;
 
@@ -91,6 +93,9 @@ class SegmentTransport {
                                 unsigned max_layer_count, unsigned /*received_layer_count*/) {
     return max_layer_count;
   }
+  /// For the next kPriorityLifetime, the enhancement layers of `stream` outbid those of all other
+  /// streams on the way to this node, and those of `viewer` outbid the others on the access radio.
+  virtual void prioritize_stream(StreamId /*stream*/, std::optional<ViewerId> /*viewer*/) {}
   /// Returns when a live segment was or will be published, if the transport can tell.
   virtual std::optional<TimePoint> estimate_publication_time(SegmentKey /*key*/) const {
     return std::nullopt;

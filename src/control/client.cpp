@@ -179,9 +179,11 @@ DirectoryCoverage Client::measure_directory_coverage(unsigned spare_pole_count,
 }
 
 void Client::play_session(const ndn::Name& name, const SessionHandlers& handlers) {
-  for (Message message = connection_->call_method("play_session", {{"name", name}});
+  for (Message message = connection_->call_method(
+           "play_session", {{"name", name}, {"has_priority", handlers.has_priority}});
        !message.header.contains("result"); message = connection_->receive_message()) {
     const Json& event = message.header;
+    if (handlers.should_stop && handlers.should_stop()) break;
     if (event.contains("stream")) handlers.on_stream_resolved(event["stream"].get<StreamPtr>());
     if (event.contains("segment") &&
         !handlers.on_segment_ready(event["segment"], std::move(message.attachments))) {

@@ -21,6 +21,10 @@ struct SessionHandlers {
   std::function<void(const StreamPtr&)> on_stream_resolved;
   /// Returns false to end the session.
   std::function<bool(SegmentNumber, LayerPayloads)> on_segment_ready;
+  /// Optional. It is called at least every 2 s, and ends the session by returning true.
+  std::function<bool()> should_stop;
+  /// See SegmentTransport::prioritize_stream().
+  bool has_priority = false;
 };
 
 struct DirectoryCoverage {

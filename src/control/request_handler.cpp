@@ -152,6 +152,7 @@ void RequestHandler::take_inventory(Message& request) {
 }
 
 void RequestHandler::play_session(Message& request) {
+  has_session_priority_ = request.header.value("has_priority", false);
   operation_ = node_.start_session(get_name(request), *this);
   session_timer_.start_after(kKeepaliveInterval);
 }
@@ -295,7 +296,13 @@ void RequestHandler::trace_name(Message& request) {
 }
 
 void RequestHandler::on_stream_resolved(const StreamPtr& stream) {
+  session_stream_ = stream->id;
+  renew_priority();
   send_message({{"stream", stream}});
+}
+
+void RequestHandler::renew_priority() {
+  if (has_session_priority_) node_.get_transport().prioritize_stream(session_stream_, std::nullopt);
 }
 
 void RequestHandler::on_segment_ready(SegmentNumber number, const Segment& segment) {
@@ -310,6 +317,7 @@ void RequestHandler::check_session() {
   if (stream_.get_unsent_size() > kMaxUnsentSize) {
     return send_error({ErrorCode::quota_exceeded, "the client stopped reading its session"});
   }
+  renew_priority();
   send_message(Json::object());
   session_timer_.start_after(kKeepaliveInterval);
 }

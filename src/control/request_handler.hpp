@@ -54,6 +54,7 @@ class RequestHandler final : private SessionObserver {
   void on_segment_ready(SegmentNumber number, const Segment& segment) override;
   void on_session_ended(const Result<>& result) override;
   void check_session();
+  void renew_priority();
 
   /// Resolves the request's name, then calls `proceed` with the rest of the request's timeout.
   void resolve_requested_stream(const Message& request,
@@ -77,6 +78,8 @@ class RequestHandler final : private SessionObserver {
   std::map<StreamId, std::unique_ptr<Publication>> interrupted_feeds_;
   OperationHandle operation_;
   Timer session_timer_;
+  bool has_session_priority_ = false;
+  StreamId session_stream_{};
 };
 
 }  // namespace ridgecast::control

@@ -9,6 +9,7 @@
 #include "forwarder/overheard_frames.hpp"
 #include "forwarder/phone_fetch_limiter.hpp"
 #include "forwarder/phone_recovery.hpp"
+#include "forwarder/priority_viewers.hpp"
 #include "forwarder/request_pipeline.hpp"
 #include "forwarder/speculation_gate.hpp"
 #include "forwarder/symbol_capture.hpp"
@@ -136,14 +137,23 @@ class Forwarder final : public SegmentTransport {
     FlowRequest request{.copy_count = 1,
                         .established_layer_count = std::min(received_layer_count, max_layer_count)};
     std::fill_n(request.bids.begin(), max_layer_count, 1);
+    const bool has_priority =
+        priority_viewers_.has_priority(stream->id, viewer, environment_.now());
+    if (has_priority) PriorityViewers::raise_bids(request.bids, max_layer_count);
     for (const auto& face : faces_) {
       const LinkProperties& link = face->scheduler.get_face().get_properties();
       if (link.is_access && !link.is_point_to_point && !is_phone_) {
         const FlowKey key{stream->id, FlowKind::browser, static_cast<std::uint64_t>(viewer)};
-        return std::min(face->flows.admit_request(key, stream, request).ceiling, max_layer_count);
+        const unsigned ceiling = face->flows.admit_request(key, stream, request).ceiling;
+        // The gateway sends no layer that would make a base layer late, whatever the ceiling.
+        return has_priority ? max_layer_count : std::min(ceiling, max_layer_count);
       }
     }
     return max_layer_count;
+  }
+
+  void prioritize_stream(StreamId stream, std::optional<ViewerId> viewer) override {
+    priority_viewers_.add_viewer(stream, viewer, environment_.now());
   }
 
   std::optional<TimePoint> estimate_publication_time(SegmentKey key) const override {
@@ -402,6 +412,8 @@ class Forwarder final : public SegmentTransport {
       if (waiter.terms.is_local)
         for (float& bid : bids) bid = std::max<float>(bid, waiter.terms.viewer_count);
     }
+    if (priority_viewers_.has_priority(entry.get_key().stream, std::nullopt, environment_.now()))
+      PriorityViewers::raise_bids(bids);
     return bids;
   }
 
@@ -547,6 +559,7 @@ class Forwarder final : public SegmentTransport {
                          std::bind_front(&Forwarder::on_captured_symbol, this)};
   CongestionRelay congestion_relay_;
   OperationHandle stream_lookup_;
+  PriorityViewers priority_viewers_;
 };
 
 }  // namespace

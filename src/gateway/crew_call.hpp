@@ -48,6 +48,8 @@ class CrewCall {
   PlayoutService& playout;
   CertificatePtr certificate;
   Json request;
+  /// Absent unless the device may be on the access radio.
+  std::optional<ViewerId> viewer;
 };
 
 struct CrewAction {
@@ -58,5 +60,6 @@ struct CrewAction {
 
 std::vector<CrewAction> list_replay_actions();
 std::vector<CrewAction> list_safety_actions();
+std::vector<CrewAction> list_screen_actions();
 
 }  // namespace ridgecast::gateway

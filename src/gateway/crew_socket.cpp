@@ -7,6 +7,7 @@
 #include "gateway/crew_credential.hpp"
 #include "gateway/operator_routes.hpp"
 #include "gateway/responses.hpp"
+#include "gateway/segment_routes.hpp"
 #include "ndn/data.hpp"
 
 namespace ridgecast::gateway {
@@ -28,7 +29,8 @@ void identify_device(CrewCall& call) {
 void run_action(CrewCall& call) {
   const std::string name = call.request.at("action");
   if (name == "identify") return identify_device(call);
-  for (const auto& actions : {list_replay_actions(), list_safety_actions()}) {
+  for (const auto& actions :
+       {list_replay_actions(), list_safety_actions(), list_screen_actions()}) {
     const auto action = std::ranges::find(actions, name, &CrewAction::name);
     if (action == actions.end()) continue;
     const CrewScope scope = *get_crew_scope(*call.certificate);
@@ -42,13 +44,15 @@ void run_action(CrewCall& call) {
 
 class CrewSession final : public http::WebSocketSession, private CrewCall {
  public:
-  CrewSession(http::WebSocket& socket, Node& own_node, PlayoutService& own_playout)
+  CrewSession(http::WebSocket& socket, Node& own_node, PlayoutService& own_playout,
+              const std::optional<cell::Client>& client)
       : CrewCall(own_node, own_playout),
         socket_(socket),
         challenge_(draw_challenge(node.get_environment().random)),
         step_timer_(node.get_environment().scheduler,
                     [this] { run_step(std::exchange(delayed_step_, {})); }),
         timeout_timer_(node.get_environment().scheduler, [this] { socket_.abort_connection(); }) {
+    if (client) viewer = client->id;
     timeout_timer_.start_after(kCrewCallTimeout);
     send_json({{"challenge", *challenge_}});
   }
@@ -133,9 +137,11 @@ void open_crew_socket(http::Exchange& exchange, Node& node, PlayoutService& play
     return send_error(exchange, {ErrorCode::unauthorized, "crew requests need HTTPS"});
   if (!node.get_config().identity)
     return send_error(exchange, {ErrorCode::not_found, "crew requests need a pole's gateway"});
-  exchange.accept_websocket(kMaxCrewMessageSize, [&node, &playout](http::WebSocket& socket) {
-    return std::make_unique<CrewSession>(socket, node, playout);
-  });
+  exchange.accept_websocket(
+      kMaxCrewMessageSize,
+      [&node, &playout, client = describe_client(exchange.get_request())](http::WebSocket& socket) {
+        return std::make_unique<CrewSession>(socket, node, playout, client);
+      });
 }
 
 }  // namespace ridgecast::gateway

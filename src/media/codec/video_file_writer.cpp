@@ -96,19 +96,26 @@ FrameSize measure_frame_size(std::span<const Bytes> payloads) {
 
 VideoFileWriter::VideoFileWriter(const std::filesystem::path& path, const char* container_name,
                                  std::span<const FrameSize> layer_sizes, VideoEncoding encoding)
-    : action_("write " + path.string()) {
+    : VideoFileWriter({"file:" + path.string(), container_name, "write " + path.string(),
+                       choose_encoders(container_name, encoding)},
+                      layer_sizes) {}
+
+VideoFileWriter::VideoFileWriter(const OutputSettings& settings,
+                                 std::span<const FrameSize> layer_sizes)
+    : action_(settings.action) {
   av_log_set_level(AV_LOG_QUIET);
-  const std::string url = "file:" + path.string();
+  const char* url = settings.url.c_str();
   AVFormatContext* context = nullptr;
-  check_status(avformat_alloc_output_context2(&context, nullptr, container_name, url.c_str()),
+  check_status(avformat_alloc_output_context2(&context, nullptr, settings.container_name, url),
                action_);
   context_.reset(context);
   configure_video_stream(*avformat_new_stream(stored_context_.get(), nullptr), layer_sizes);
   configure_audio_stream(*avformat_new_stream(stored_context_.get(), nullptr));
   for (const int index : {kVideoStream, kAudioStream}) {
-    add_track(*stored_context_->streams[index], choose_encoders(container_name, encoding)[index]);
+    add_track(*stored_context_->streams[index], settings.encoders[index]);
   }
-  check_status(avio_open(&context->pb, url.c_str(), AVIO_FLAG_WRITE), action_);
+  check_status(avio_open2(&context->pb, url, AVIO_FLAG_WRITE, &settings.interrupt, nullptr),
+               action_);
   check_status(avformat_write_header(context, nullptr), action_);
 }
 
@@ -129,16 +136,18 @@ void VideoFileWriter::free_context(AVFormatContext** context) {
   avformat_free_context(*context);
 }
 
-void VideoFileWriter::write_segment(std::span<const Bytes> payloads) {
+void VideoFileWriter::write_segment(std::span<const Bytes> payloads,
+                                    const std::function<void()>& before_frame) {
   const SegmentSamples samples = get_or_throw(reassemble_segment(payloads));
+  auto packet = samples.audio_packets.begin();
   for (const Bytes& frame : samples.video_frames) {
+    before_frame();
     write_sample(kVideoStream, frame, frame_count_++, &frame == &samples.video_frames.front());
-  }
-  // Rounding the total keeps the tracks within half a packet after any number of short segments.
-  const std::int64_t packet_limit =
-      av_rescale(frame_count_, kAudioPacketsPerSegment, kFramesPerSegment);
-  for (const Bytes& packet : samples.audio_packets) {
-    if (packet_count_ < packet_limit) write_sample(kAudioStream, packet, packet_count_++, true);
+    // Rounding the total keeps the tracks within half a packet after any number of short segments.
+    const std::int64_t packet_limit =
+        av_rescale(frame_count_, kAudioPacketsPerSegment, kFramesPerSegment);
+    for (; packet != samples.audio_packets.end() && packet_count_ < packet_limit; ++packet)
+      write_sample(kAudioStream, *packet, packet_count_++, true);
   }
 }
 

@@ -23,15 +23,28 @@ enum class VideoEncoding {
   stored,
 };
 
-/// Writes segments to an ordinary, seekable video file.
+struct OutputSettings {
+  /// With a protocol of libavformat, such as `file:`.
+  std::string url;
+  const char* container_name = nullptr;
+  /// Completes "cannot ..." in an error.
+  std::string action;
+  /// For the video and the audio. A track whose settings have no `name` is copied.
+  std::array<EncoderSettings, 2> encoders;
+  AVIOInterruptCB interrupt{};
+};
+
+/// Writes segments to an ordinary, seekable video file, or to a connection.
 class VideoFileWriter {
  public:
   VideoFileWriter(const std::filesystem::path& path, const char* container_name,
                   std::span<const FrameSize> layer_sizes, VideoEncoding encoding);
+  VideoFileWriter(const OutputSettings& settings, std::span<const FrameSize> layer_sizes);
   VideoFileWriter(const VideoFileWriter&) = delete;
 
-  /// Appends the segment that consists of the layers in `payloads`.
-  void write_segment(std::span<const Bytes> payloads);
+  /// Appends the segment that consists of the layers in `payloads`. `before_frame` can pace it.
+  void write_segment(
+      std::span<const Bytes> payloads, const std::function<void()>& before_frame = [] {});
   /// Writes the index and closes the file, which is incomplete until then.
   void finish_file();
 

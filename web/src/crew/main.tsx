@@ -3,6 +3,7 @@ import { render } from "preact";
 import { Header } from "../common/header";
 import { ReplayDesk } from "./replay_desk";
 import { SafetyForm } from "./safety_form";
+import { ScreenList } from "./screen_list";
 import { useEnrolment } from "./use_enrolment";
 import "./crew.css";
 
@@ -30,6 +31,14 @@ function CrewPage() {
       )}
       {enrolment?.device.scope === "replays" && <ReplayDesk {...enrolment} />}
       {enrolment?.device.scope === "safety" && <SafetyForm {...enrolment} />}
+      {enrolment?.device.scope === "director" && (
+        <main class="director">
+          <ScreenList credential={enrolment.credential} />
+          <a class="notice" href="/operator">
+            The valley map on this device now lists the screens too.
+          </a>
+        </main>
+      )}
       {isSettled && !enrolment && (
         <main class="message-page">
           <h1>This device is not enrolled</h1>

@@ -46,6 +46,8 @@ export function useEnrolment(slot: CredentialSlot) {
       const enrolFromLink = async () => {
         const credential = await takeLinkedCredential();
         const linked = credential && (await identifyDevice(credential));
+        if (linked && (linked.device.scope === "screen") !== (slot === "screen"))
+          throw new Error(`The credential '${linked.device.label}' is for another page.`);
         if (linked) await saveCredential(slot, linked.credential);
         return linked;
       };

@@ -4,6 +4,9 @@ import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
 import { hasErrorCode } from "../common/api";
 import { Header } from "../common/header";
 import { usePolling } from "../common/use_polling";
+import { loadCredential, type Credential } from "../crew/credential";
+import { callPole, type Device } from "../crew/crew_client";
+import { ScreenList } from "../crew/screen_list";
 import { AUDIENCE_METRICS } from "./audience_metrics";
 import { AudiencePanel } from "./audience_panel";
 import { AlertList, FeedMonitor, PoleDetails } from "./panels";
@@ -53,6 +56,20 @@ function SiteSummary({ site }: { site: Site }) {
         ` · ${AUDIENCE_METRICS["Good sessions"](site.audience.total).text}\u00a0good`}
     </>
   );
+}
+
+/** The operator's token only reads, so this needs a credential from `ridgecast enrol --director`. */
+function Screens({ isOffline }: { isOffline: boolean }) {
+  const [credential, setCredential] = useState<Credential>();
+  useEffect(() => {
+    const loadDirector = async () => {
+      const stored = await loadCredential("crew");
+      if (stored && (await callPole<Device>(stored, "identify")).scope === "director")
+        setCredential(stored);
+    };
+    loadDirector().catch(console.warn);
+  }, [isOffline]);
+  return credential ? <ScreenList credential={credential} /> : null;
 }
 
 /** Returns the seconds since `site` was requested, and renders again as they pass. */
@@ -129,6 +146,7 @@ function Dashboard({ token }: { token: string }) {
                 faultToken={site.can_inject_faults ? token : undefined}
               />
             )}
+            <Screens isOffline={isOffline} />
             <FeedMonitor shouldAutoplay={site.can_inject_faults} />
           </aside>
         </main>
