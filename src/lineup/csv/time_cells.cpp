@@ -91,7 +91,7 @@ date::year_month_day assemble_date(DateTokens tokens, std::string_view text,
     return date::year(0) / 0 / 0;
   std::optional<DateOrder> order = context.order ? context.order : infer_order(tokens);
   if (numbers[0].size() == 4) {
-    std::ranges::rotate(numbers, numbers.begin() + 1);
+    std::rotate(numbers.begin(), numbers.begin() + 1, numbers.end());
     order = DateOrder::mdy;
   }
   if (!tokens.month) {
@@ -112,8 +112,8 @@ date::year_month_day assemble_date(DateTokens tokens, std::string_view text,
   const auto get_distance = [&](date::year_month_day candidate) {
     return std::chrono::abs(date::local_days(candidate) - context.today);
   };
-  return std::ranges::min({--date::year(year) / day, year / day, ++date::year(year) / day}, {},
-                          get_distance);
+  const std::array candidates{--date::year(year) / day, year / day, ++date::year(year) / day};
+  return *std::ranges::min_element(candidates, {}, get_distance);
 }
 
 }  // namespace
