@@ -15,7 +15,7 @@
 ## The size of the filter
 
 4,096 instructions are not the real limit. Linux translates the program to eBPF, charges it to `net.core.optmem_max` (20,480 bytes in Linux 6.1), and holds the old and the new program at once.
-A load from the frame becomes about nine instructions, so the program loads each word once and compares from scratch memory. The package raises the limit for the largest filters.
+A load from the frame becomes about nine instructions, so the program loads each word once and compares from scratch memory. With the default limit, 64 random prefixes of 13 bytes can replace each other and 96 cannot, so the package raises it.
 
 Prefixes are compared shortest first, because a load beyond the frame rejects it.
 

@@ -2,6 +2,7 @@
 
 #include <netinet/in.h>
 
+#include <boost/endian/conversion.hpp>
 #include <map>
 
 #include "ndn/lp.hpp"
