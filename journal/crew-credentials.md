@@ -24,7 +24,7 @@ The live position counts from a segment's publication, so it lacks the encoder's
 
 ## The offer's picture
 
-A thumbnail is 9 kB and one more connection for each phone, at the moment when all of them want it. The tablet therefore scales the first frame to a WebP or JPEG file of at most 2,200 bytes, which travels in the
+A thumbnail is 9 kB and one more connection for each phone, at the moment when all of them want it. The tablet therefore scales a frame to a WebP or JPEG file of at most 2,200 bytes, which travels in the
 record and in the prompt. On the same three idle poles, the prompt was in Chromium's page 0.08 to 0.12 s after the offer's request began (five offers, without a picture). It has not been measured on a full radio, where it can wait 2.2 s.
 
 Offers are keyed by feed, not by replay, so that a pole keeps one picture for each stage and signer, and not one for each replay of the festival.

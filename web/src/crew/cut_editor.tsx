@@ -1,10 +1,10 @@
-import { useEffect, useState } from "preact/hooks";
+import { useEffect, useRef, useState } from "preact/hooks";
 import { isLive, SEGMENT_SECONDS, type Stream } from "../common/api";
 import { formatDuration, formatTitle } from "../common/format";
 import { Viewport } from "../player/player";
 import { useSession } from "../player/use_session";
 import { callPole, formatError } from "./crew_client";
-import { offerReplay } from "./replay_offer";
+import { captureFrame, offerReplay } from "./replay_offer";
 import type { Enrolment } from "./use_enrolment";
 import { useTask } from "./use_task";
 
@@ -60,8 +60,23 @@ export function CutEditor(props: Enrolment & { feed: Stream; onPublished: () => 
     playback.session.setPaused(true);
   }, [isPreviewOver]);
 
+  // A busy pole delays thumbnails, so an offer's picture comes from the preview where it can.
+  const tappedFrame = useRef<{ source?: string; position: number; frame?: HTMLCanvasElement }>();
+  const rememberFrame = () =>
+    (tappedFrame.current = status && {
+      source: status.stream?.versioned_name,
+      position: status.position,
+      frame: captureFrame(status.element),
+    });
+  const findFrame = ({ source, start, end }: Draft) => {
+    const tapped = tappedFrame.current;
+    if (tapped?.source === source && start <= tapped.position && tapped.position <= end!)
+      return tapped.frame;
+  };
+
   const selectLast = (seconds: number) =>
     runTask(async () => {
+      rememberFrame();
       type Present = Record<"position" | "min_position" | "end", number> & { source: string };
       const present = await callPole<Present>(credential, "find_present", { source: feed.name });
       const start = Math.max(present.position - seconds, present.min_position);
@@ -75,6 +90,7 @@ export function CutEditor(props: Enrolment & { feed: Stream; onPublished: () => 
         return Promise.reject(new Error("The camera has restarted. Mark the start again."));
       if (status.position <= draft!.start)
         return Promise.reject(new Error("The end must come after the start."));
+      rememberFrame();
       setDraft(createDraft(device.prefix, draft!.source, draft!.start, status.position));
       return Promise.resolve();
     });
@@ -99,7 +115,7 @@ export function CutEditor(props: Enrolment & { feed: Stream; onPublished: () => 
       props.onPublished();
       const summary = `Published “${replay.title}” (${formatDuration(replay.duration)})`;
       if (!shouldOffer) return `${summary}.`;
-      await offerReplay(credential, replay, feed).catch((error: unknown) => {
+      await offerReplay(credential, replay, feed, findFrame(draft!)).catch((error: unknown) => {
         throw new Error(`${summary}, but could not offer it. ${formatError(error)}`);
       });
       return `${summary} and offered it to the viewers of ${formatTitle(feed)}.`;

@@ -8,11 +8,23 @@ import { callPole } from "./crew_client";
 const MAX_PICTURE_LENGTH = 2932;
 const PICTURE_TIMEOUT_MS = 3000;
 
-/** Returns the first frame of `replay` in base64, at the best size and quality that fits. */
-async function encodePicture(replay: Stream): Promise<string | undefined> {
+/** Returns a copy of the picture that the player's `element` shows now. */
+export function captureFrame(element?: HTMLElement): HTMLCanvasElement | undefined {
+  if (!(element instanceof HTMLVideoElement) || element.videoWidth === 0) return;
+  const size = { width: element.videoWidth, height: element.videoHeight };
+  const frame = Object.assign(document.createElement("canvas"), size);
+  frame.getContext("2d", { willReadFrequently: true })!.drawImage(element, 0, 0);
+  return frame;
+}
+
+async function loadFirstFrame(replay: Stream): Promise<HTMLCanvasElement | undefined> {
   const frame = document.createElement("canvas");
   await drawThumbnail(frame, await fetchBytes(`/hls${replay.versioned_name}/thumbnail.mp4`));
-  if (!frame.classList.contains("loaded")) return;
+  return frame.classList.contains("loaded") ? frame : undefined;
+}
+
+/** Returns `frame` in base64, at the best size and quality that fits. */
+function encodePicture(frame: HTMLCanvasElement): string | undefined {
   for (const width of [160, 112, 64]) {
     const height = Math.round((width * frame.height) / frame.width);
     const canvas = Object.assign(document.createElement("canvas"), { width, height });
@@ -27,8 +39,15 @@ async function encodePicture(replay: Stream): Promise<string | undefined> {
   }
 }
 
-/** Prompts the viewers of `feed` to watch `replay`. */
-export async function offerReplay(credential: Credential, replay: Stream, feed: Stream) {
-  const picture = await withTimeout(encodePicture(replay), PICTURE_TIMEOUT_MS).catch(console.warn);
+/** Prompts the viewers of `feed` to watch `replay`, with `frame` or else its first picture. */
+export async function offerReplay(
+  credential: Credential,
+  replay: Stream,
+  feed: Stream,
+  frame?: HTMLCanvasElement,
+) {
+  const source =
+    frame ?? (await withTimeout(loadFirstFrame(replay), PICTURE_TIMEOUT_MS).catch(console.warn));
+  const picture = source ? encodePicture(source) : undefined;
   await callPole(credential, "offer", { name: replay.versioned_name, feed: feed.name, picture });
 }
