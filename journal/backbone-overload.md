@@ -136,3 +136,17 @@ and the site's good sessions fell from 0.47 to 0.40. One run cannot decide that,
 - **Old segments.** With pages that start at the live edge, the early admission gave the burst 0.67 to 0.79 good and 0.78 to 0.92 admitted. But such a page has less buffer for its whole session.
 - **The signal.** Busy time says nothing where hidden senders saturate a channel at 0.55. The starved poles know of the overload from their queues, and could flag it in their airtime reports.
 - **One request for each segment.** A request and its status cost 0.34 ms, against 2.9 ms for the base layer. Those for unpublished segments could wait for another frame to the same neighbour.
+
+## Ending late flows
+
+A flow whose base layer is a whole segment late has frozen its viewers anyway. If it serves one or two of them and no other pole, its pole now ends it while the overload lasts.
+
+| overload, `capture_ratio = 0`, seeds 1 and 2 | good | admitted good |
+| --- | --- | --- |
+| before | 0.62, 0.53 | 0.83, 0.72 |
+| flows of up to two viewers end when 2 s late (kept) | 0.68, 0.62 | 0.89, 0.83 |
+| of up to four viewers, when 1.2 s late | 0.62, 0.61 | 0.84, 0.84 |
+| and refusals start after a pause of 1 s, from a lower load for long branches | 0.63, 0.64 | 0.84, 0.86 |
+| the first row with [overhearing](overhearing.md) | 0.82, 0.82 | 0.96, 0.96 |
+
+Two wrong refusals were fixed with it. Another version of a feed that was admitted within 10 s is admitted, since its viewers are not new. A node whose query for the live edge is refused reports `congestion` at once.

@@ -74,13 +74,15 @@ void Session::advance_playout() {
                   ? Result<>()
                   : make_error(ErrorCode::not_ready, "poles that do not answer may have more of " +
                                                          stream_->versioned_name.to_uri());
-  } else if (playout_->is_refused() && !cursor_.has_delivered_segments() &&
-             !try_claim_admission()) {
-    result_ =
-        make_error(ErrorCode::congestion, "no capacity for a new viewer of " + name_.to_uri());
-  } else {
+  } else if (!playout_->is_refused() || !try_end_as_refused()) {
     timer_.start_no_later_than(playout_->start_fetches());
   }
+}
+
+bool Session::try_end_as_refused() {
+  if (cursor_.has_delivered_segments() || try_claim_admission()) return false;
+  result_ = make_error(ErrorCode::congestion, "no capacity for a new viewer of " + name_.to_uri());
+  return true;
 }
 
 void Session::resolve_stream() {
@@ -149,6 +151,7 @@ bool Session::is_backlog_arriving() const {
 void Session::find_live_edge() {
   lookup_ =
       consumer_.find_live_edge(stream_, kLookupTimeout, [this](const Result<SegmentNumber>& edge) {
+        if (!edge && edge.error().code == ErrorCode::congestion && !playout_) try_end_as_refused();
         if (edge && (!playout_ || (playout_->is_stalled() && !is_backlog_arriving()))) {
           const auto published_at =
               context_.transport.estimate_publication_time({stream_->id, *edge});

@@ -24,6 +24,8 @@ class Session final : public Operation {
  private:
   /// Returns true if this session succeeds one that has just stopped.
   bool try_claim_admission();
+  /// Ends the session after a refusal, unless it has played or can claim an admission.
+  bool try_end_as_refused();
   void advance_session();
   void advance_playout();
   void resolve_stream();

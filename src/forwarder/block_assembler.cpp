@@ -35,6 +35,8 @@ BlockAssembler::Outcome BlockAssembler::add_symbol(CachedSegment* segment,
   HeldBlock& block = held.blocks[header.block];
   if (block.indices.test(header.symbol)) return Outcome::duplicate;
   block.indices.set(header.symbol);
+  block.packet_count = std::min<unsigned>(header.packet_count, kMaxBlockPackets);
+  block.is_base = header.layer == 0;
   block.symbols.push_back({header.symbol, bytes});
   held.byte_count += get_memory_size(bytes);
   byte_count_ += get_memory_size(bytes);
@@ -61,20 +63,42 @@ std::vector<BlockRequest::MissingPackets> BlockAssembler::list_missing_packets(
   std::vector<BlockRequest::MissingPackets> missing;
   for (unsigned block = 0; block < segment.get_block_count(layer_count); ++block) {
     PacketMask mask = segment.get_missing_mask(block);
-    unsigned repair_count = 0;
-    if (block < held_blocks.size()) {
-      for (const RepairSymbol& symbol : held_blocks[block].symbols) {
-        if (symbol.index < segment.get_manifest()->blocks[block].packet_count) {
-          mask &= ~(PacketMask{1} << symbol.index);
-        } else {
-          ++repair_count;
-        }
-      }
-    }
-    // Each repair symbol replaces any one packet.
-    for (; repair_count > 0; --repair_count) mask &= ~std::bit_floor(mask);
+    if (block < held_blocks.size())
+      mask = subtract_held_symbols(mask, held_blocks[block],
+                                   segment.get_manifest()->blocks[block].packet_count);
     if (mask != 0) missing.push_back({static_cast<std::uint8_t>(block), mask});
   }
+  return missing;
+}
+
+std::vector<BlockRequest::MissingPackets> BlockAssembler::estimate_missing_packets(
+    SegmentKey key) const {
+  std::vector<BlockRequest::MissingPackets> missing;
+  const auto held = held_segments_.find(key);
+  if (held == held_segments_.end()) return missing;
+  std::span<const HeldBlock> blocks = held->second.blocks;
+  blocks = blocks.first(std::min<std::size_t>(blocks.size(), kMaxSegmentBlocks));
+  while (!blocks.empty() && !blocks.back().is_base) blocks = blocks.first(blocks.size() - 1);
+  for (const HeldBlock& block : blocks) {
+    missing.push_back(
+        {static_cast<std::uint8_t>(missing.size()),
+         subtract_held_symbols(get_full_mask(block.packet_count), block, block.packet_count)});
+  }
+  return missing;
+}
+
+PacketMask BlockAssembler::subtract_held_symbols(PacketMask missing, const HeldBlock& held,
+                                                 unsigned packet_count) {
+  unsigned repair_count = 0;
+  for (const RepairSymbol& symbol : held.symbols) {
+    if (symbol.index < packet_count) {
+      missing &= ~(PacketMask{1} << symbol.index);
+    } else {
+      ++repair_count;
+    }
+  }
+  // Each repair symbol replaces any one packet.
+  for (; repair_count > 0; --repair_count) missing &= ~std::bit_floor(missing);
   return missing;
 }
 

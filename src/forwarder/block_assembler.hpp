@@ -25,6 +25,9 @@ class BlockAssembler {
   /// Returns the fewest packets that would complete the lowest `layer_count` layers.
   std::vector<BlockRequest::MissingPackets> list_missing_packets(const CachedSegment& segment,
                                                                  unsigned layer_count) const;
+  /// The same for a segment with no manifest, from block 0 up to the highest of the base layer that
+  /// has symbols. It trusts the packet counts in their headers.
+  std::vector<BlockRequest::MissingPackets> estimate_missing_packets(SegmentKey key) const;
   void discard_symbols(SegmentKey key);
   std::size_t get_byte_count() const { return byte_count_; }
 
@@ -32,6 +35,9 @@ class BlockAssembler {
   struct HeldBlock {
     std::bitset<kSymbolCount> indices;
     std::vector<RepairSymbol> symbols;
+    /// From the header of the latest symbol.
+    std::uint8_t packet_count = kMaxBlockPackets;
+    bool is_base = false;
   };
   struct HeldSegment {
     std::vector<HeldBlock> blocks;
@@ -39,6 +45,9 @@ class BlockAssembler {
     std::uint64_t last_use_index = 0;
   };
 
+  /// Returns the packets of `missing` that the symbols of `held` do not replace.
+  static PacketMask subtract_held_symbols(PacketMask missing, const HeldBlock& held,
+                                          unsigned packet_count);
   HeldSegment& reserve_space(const SymbolHeader& header);
   Outcome resolve_block(CachedSegment& segment, HeldSegment& held, unsigned block);
   Outcome verify_held_packets(CachedSegment& segment, HeldSegment& held, unsigned block);

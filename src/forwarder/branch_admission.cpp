@@ -6,29 +6,58 @@
 #include "forwarder/transport_tuning.hpp"
 
 namespace ridgecast {
+namespace {
+
+/// A request for a running feed continues an admitted flow for this long after the previous one.
+constexpr Duration kFeedLifetime = 2 * kSegmentDuration;
+/// The same for another version, to which the viewers of a restarted camera move.
+constexpr Duration kRestartTime = 5 * kSegmentDuration;
+
+}  // namespace
 
 bool BranchAdmission::try_admit_request(PendingEntry& entry, const RequestTerms& terms) {
   const bool is_playback = terms.playback_layer_count > 0;
   // Transfers are paced instead, and have no deadline that a viewer would notice.
   if (!is_playback && entry.segment_number != kAnySegment) return true;
   detect_overload();
+  if (is_playback && should_end_flow(entry, terms)) {
+    admitted_feeds_.erase(entry.state.stream->name);
+    entry.is_branch_admitted = false;
+    delay_next_branch();
+    return false;
+  }
   entry.is_branch_admitted = entry.is_branch_admitted || is_established(entry, terms) ||
                              try_admit_branch(*entry.state.stream, is_playback);
   if (!entry.is_branch_admitted) return false;
-  if (is_playback) entry.state.admitted_until = scheduler_.now() + 2 * kSegmentDuration;
+  if (is_playback && entry.state.stream->is_running_feed()) record_feed(*entry.state.stream);
   return true;
 }
 
 bool BranchAdmission::is_established(const PendingEntry& entry, const RequestTerms& terms) const {
   // Another pole's request names its target. A roaming viewer brings its layer count.
   if (terms.target != NodeId{} || terms.established_layer_count > 0) return true;
-  if (entry.state.stream->is_running_feed()) return scheduler_.now() < entry.state.admitted_until;
+  if (const Stream& stream = *entry.state.stream; stream.is_running_feed()) {
+    const auto feed = admitted_feeds_.find(stream.name);
+    if (feed == admitted_feeds_.end()) return false;
+    const auto [version, requested_at] = feed->second;
+    return scheduler_.now() < requested_at + (version == stream.id ? kFeedLifetime : kRestartTime);
+  }
   // Each position in a clip is a flow of its own.
   return std::ranges::any_of(std::array{1U, 2U}, [&](SegmentNumber distance) {
     const SegmentKey key{entry.get_key().stream, entry.segment_number - distance};
     return distance <= entry.segment_number &&
            (store_.find_segment(key) != nullptr || entry.table.find_entry(key) != nullptr);
   });
+}
+
+bool BranchAdmission::should_end_flow(const PendingEntry& entry, const RequestTerms& terms) const {
+  const TimePoint late_at = scheduler_.now() - kSegmentDuration;
+  if (overloaded_at_ <= late_at || !entry.is_branch_admitted || terms.target != NodeId{} ||
+      !entry.state.stream->is_running_feed() || entry.get_complete_layer_count() > 0 ||
+      entry.state.bids[0] > kTransportTuning.max_ended_bid)
+    return false;
+  const auto published_at = entry.state.estimate_publication_time(entry.segment_number);
+  return published_at && std::max(*published_at, entry.created_at) < late_at;
 }
 
 bool BranchAdmission::try_admit_branch(const Stream& stream, bool is_playback) {
@@ -49,6 +78,13 @@ bool BranchAdmission::try_admit_branch(const Stream& stream, bool is_playback) {
   // All refused viewers retry, and the load that they add takes seconds to show.
   if (is_playback && full_at_ > now - kTransportTuning.overload_memory) delay_next_branch();
   return true;
+}
+
+void BranchAdmission::record_feed(const Stream& stream) {
+  const TimePoint now = scheduler_.now();
+  if (!admitted_feeds_.insert_or_assign(stream.name, std::pair(stream.id, now)).second) return;
+  std::erase_if(admitted_feeds_,
+                [&](const auto& feed) { return feed.second.second + kRestartTime < now; });
 }
 
 void BranchAdmission::detect_overload() {

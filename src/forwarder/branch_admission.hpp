@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "base/environment.hpp"
 #include "cache/content_store.hpp"
 #include "forwarder/pending_entry.hpp"
@@ -28,7 +30,11 @@ class BranchAdmission {
  private:
   /// Returns true if the request continues a flow that this pole or another has admitted.
   bool is_established(const PendingEntry& entry, const RequestTerms& terms) const;
+  /// Returns true if `entry` is a whole segment late on an overloaded backbone, and serves only a
+  /// few viewers at this pole. They freeze anyway, and their branch delays everybody else's.
+  bool should_end_flow(const PendingEntry& entry, const RequestTerms& terms) const;
   bool try_admit_branch(const Stream& stream, bool is_playback);
+  void record_feed(const Stream& stream);
   void detect_overload();
   /// Returns the busy ratio of the least loaded face, as far as base layers can explain it.
   double measure_base_load() const;
@@ -39,6 +45,8 @@ class BranchAdmission {
   const RouteView& router_;
   const ContentStore& store_;
   std::vector<Face*> faces_;
+  /// By the name of a feed: the version that was last requested for playback, and when.
+  std::map<ndn::Name, std::pair<StreamId, TimePoint>> admitted_feeds_;
   TimePoint overloaded_at_ = TimePoint::min();
   /// When the backbone last had no room even for a branch of one link.
   TimePoint full_at_ = TimePoint::min();

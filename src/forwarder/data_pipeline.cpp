@@ -49,6 +49,20 @@ Reception DataPipeline::on_captured_symbol(Neighbor sender, const SymbolHeader& 
   return reception;
 }
 
+void DataPipeline::add_unrequested_symbols(PendingEntry& entry,
+                                           std::span<const UnrequestedSymbols::Symbol> symbols) {
+  if (symbols.empty() || entry.recovery.has_corrupt_frame()) return;
+  environment_.counters.increment("forwarder.unrequested_symbols_used", symbols.size());
+  entry.recovery.record_capture();
+  for (const auto& [header, bytes] : symbols) {
+    if (finish_reception({&entry, assembler_.add_symbol(entry.segment, header, bytes)}).outcome ==
+        BlockAssembler::Outcome::corrupt) {
+      entry.recovery.record_corrupt_frame();
+      return;
+    }
+  }
+}
+
 bool DataPipeline::is_acceptable(Neighbor sender, const PendingEntry* entry) const {
   if (entry != nullptr && entry->upstream.neighbor == sender) return true;
   return (entry != nullptr || is_phone_) && is_trusted_(sender);

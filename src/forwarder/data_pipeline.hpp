@@ -3,6 +3,7 @@
 #include "base/environment.hpp"
 #include "forwarder/block_assembler.hpp"
 #include "forwarder/pending_table.hpp"
+#include "forwarder/unrequested_symbols.hpp"
 
 namespace ridgecast {
 
@@ -43,6 +44,9 @@ class DataPipeline {
   Reception on_symbol(Neighbor sender, const SymbolHeader& header, const Buffer& symbol);
   /// Takes a symbol that was addressed to another node.
   Reception on_captured_symbol(Neighbor sender, const SymbolHeader& header, const Buffer& symbol);
+  /// Takes the symbols that were captured before `entry` had a request.
+  void add_unrequested_symbols(PendingEntry& entry,
+                               std::span<const UnrequestedSymbols::Symbol> symbols);
 
  private:
   bool is_acceptable(Neighbor sender, const PendingEntry* entry) const;

@@ -84,13 +84,18 @@ Demand Flow::compute_demand(unsigned upstream_ceiling, double redundancy, TimePo
   return demand;
 }
 
-void Flow::apply_grant(const Demand& demand, const Grant& grant, const Tuning& tuning,
-                       Random& random, TimePoint now) {
+void Flow::apply_grant(const Demand& demand, const Grant& grant, bool is_paused,
+                       const Tuning& tuning, Random& random, TimePoint now) {
   const unsigned top_layer = demand.used_layer_count - 1;
   const bool is_dropped = grant.ceiling <= top_layer;
-  if (is_dropped && granted_bid_ && demand.bids[grant.ceiling] > 0)
-    raise_at_ =
-        std::max(raise_at_, now + random.draw_duration(tuning.raise_delay, 2 * tuning.raise_delay));
+  if (is_dropped && granted_bid_ && demand.bids[grant.ceiling] > 0 &&
+      (kind_ != FlowKind::pole || !is_paused || now >= raise_at_)) {
+    const bool is_first = std::exchange(dropped_at_, now) < now - 3 * tuning.raise_delay;
+    const Duration delay = kind_ == FlowKind::pole && is_paused && is_first
+                               ? tuning.short_raise_delay
+                               : tuning.raise_delay;
+    raise_at_ = std::max(raise_at_, now + random.draw_duration(delay, 2 * delay));
+  }
   if (std::exchange(has_missed_layer_, false))
     raise_at_ = now + random.draw_duration(2 * tuning.raise_delay, 3 * tuning.raise_delay);
   if (is_dropped || demand.bids[top_layer] > grant.charges[top_layer]) {

@@ -42,8 +42,9 @@ class Flow {
   void advance_interval();
   /// `upstream_ceiling` is what the path to this node admits.
   Demand compute_demand(unsigned upstream_ceiling, double redundancy, TimePoint now) const;
-  void apply_grant(const Demand& demand, const Grant& grant, const Tuning& tuning, Random& random,
-                   TimePoint now);
+  /// `is_paused` is true if pauses are frequent enough to drop layers at once.
+  void apply_grant(const Demand& demand, const Grant& grant, bool is_paused, const Tuning& tuning,
+                   Random& random, TimePoint now);
 
   const Stream& get_stream() const { return *stream_; }
   const Grant& get_grant() const { return grant_; }
@@ -92,6 +93,8 @@ class Flow {
   TimePoint drop_at_ = TimePoint::max();
   TimePoint raise_at_;
   TimePoint raised_at_;
+  /// When the latest series of drops began.
+  TimePoint dropped_at_ = TimePoint::min();
 };
 
 }  // namespace ridgecast

@@ -158,11 +158,13 @@ void FlowTable::update_allocation() {
     share_transmissions(siblings);
     siblings.clear();
   }
-  allocation_ = AirtimeController::compute_allocation(get_channel_(), demands, options_.tuning);
+  const ChannelState& channel = get_channel_();
+  allocation_ = AirtimeController::compute_allocation(channel, demands, options_.tuning);
   for (std::size_t index = 0; auto& [key, flow] : flows_) {
     Grant& grant = allocation_.grants[index];
     if (!options_.use_admission) grant.ceiling = max_layer_count_;
-    flow.apply_grant(demands[index++], grant, options_.tuning, environment_.random, now);
+    flow.apply_grant(demands[index++], grant, channel.pause_ratio > options_.tuning.max_pause_ratio,
+                     options_.tuning, environment_.random, now);
   }
 }
 

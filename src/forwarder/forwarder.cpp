@@ -285,6 +285,8 @@ class Forwarder final : public SegmentTransport {
   void on_manifest(Neighbor sender, ByteSpan body, const Buffer& packet) {
     const auto header = decode_manifest_header(body);
     if (!header) return environment_.counters.increment("drop.malformed_manifest");
+    if (header->is_after_symbols && node_.router.get_neighbor_role(sender))
+      capture_.record_shared_transmission();
     if (StreamState* state = find_active_stream(header->key.stream))
       on_reception(sender, data_.on_manifest(sender, *state, *header, packet));
   }
@@ -298,21 +300,28 @@ class Forwarder final : public SegmentTransport {
   }
 
   void on_captured_symbol(Neighbor sender, const SymbolHeader& header, const Buffer& symbol) {
-    on_reception(sender, data_.on_captured_symbol(sender, header, symbol));
+    const PendingEntry* entry = table_.find_entry(header.key);
+    if (entry != nullptr && entry->upstream.neighbor)
+      return on_reception(sender, data_.on_captured_symbol(sender, header, symbol));
+    if (header.layer > 0 || !node_.router.get_neighbor_role(sender)) return;
+    if (!unrequested_.has_segment(header.key)) {
+      if (get_cached_layer_count(header.key) > 0) return;
+      const Result<StreamPtr> stream = node_.directory.find_stream(header.key.stream);
+      if (!stream || !(*stream)->is_running_feed()) return;
+    }
+    unrequested_.add_symbol(header, symbol);
   }
 
   /// Starts the capture of a live segment that is about to be requested.
   void start_capture(PendingEntry& entry) {
     const auto published_at = entry.state.estimate_publication_time(entry.segment_number);
-    const bool is_live = options_.use_capture && entry.segment_number != kAnySegment &&
-                         entry.state.stream->is_running_feed() &&
-                         published_at > environment_.now() - kMaxRequestLifetime;
-    entry.is_listener =
-        is_live && capture_.try_add_stream(entry.get_key().stream) && capture_.is_working();
+    const bool is_live = options_.use_capture && entry.state.stream->is_running_feed();
+    if (is_live) capture_.extend_capture();
+    entry.is_listener = is_live && capture_.is_working() && entry.segment_number != kAnySegment &&
+                        published_at > environment_.now() - kMaxRequestLifetime;
     entry.state.is_relayed = std::ranges::any_of(faces_, [&](const auto& face) {
       return face->flows.has_pole_flow(entry.get_key().stream);
     });
-    node_.router.set_listener(capture_.is_working());
   }
 
   void on_reception(Neighbor sender, const Reception& reception) {
@@ -349,6 +358,8 @@ class Forwarder final : public SegmentTransport {
       const bool had_manifest = entry.segment != nullptr;
       local_content_.load_segment(entry, terms);
       if (!had_manifest && entry.segment != nullptr) assembler_.verify_held_symbols(*entry.segment);
+      if (!entry.upstream.neighbor)
+        data_.add_unrequested_symbols(entry, unrequested_.take_symbols(entry.get_key()));
       if (entry.prefetch && environment_.now() < entry.prefetch_deadline) {
         table_.schedule_service(entry, entry.prefetch_deadline);
       } else if (!entry.is_satisfied(terms)) {
@@ -368,6 +379,13 @@ class Forwarder final : public SegmentTransport {
       return table_.schedule_service(entry,
                                      environment_.now() + kTransportTuning.selection_interval);
     if (!is_phone_) entry.state.bids = sum_bids(entry);
+    // The later waiters for a live segment would each need another request for their layers.
+    if (!is_phone_ && terms.playback_layer_count > 0 && !terms.is_urgent &&
+        entry.state.estimate_publication_time(entry.segment_number) > environment_.now()) {
+      const auto unpaid = std::ranges::find(entry.state.bids, 0.0F);
+      terms.playback_layer_count =
+          std::max<unsigned>(terms.playback_layer_count, unpaid - entry.state.bids.begin());
+    }
     // A new branch for a browser that has roamed here continues with its layers.
     for (const auto& face : faces_) {
       terms.established_layer_count = std::max<unsigned>(
@@ -473,7 +491,8 @@ class Forwarder final : public SegmentTransport {
     if (node_.link.get_properties(face).is_backbone_radio())
       node_.router.set_airtime_report(face, encode_airtime_report(report),
                                       is_urgent || report.congested_channel_id != 0);
-    capture_.update_filter();
+    if (options_.use_capture) capture_.update_filter();
+    node_.router.set_listener(capture_.is_working());
     node_.router.set_viewer_count(get_usage().viewer_count);
   }
 
@@ -555,6 +574,7 @@ class Forwarder final : public SegmentTransport {
   UpstreamRequester requester_ = create_upstream_requester(
       node_.config.role, environment_, node_.link, store_, assembler_, *selector_);
   std::vector<std::unique_ptr<FaceParts>> faces_;
+  UnrequestedSymbols unrequested_;
   SymbolCapture capture_{environment_, node_.link,
                          std::bind_front(&Forwarder::on_captured_symbol, this)};
   CongestionRelay congestion_relay_;

@@ -61,6 +61,12 @@ void RecoveryPolicy::send_request(PendingEntry& entry, BlockRequest request, uns
   request.pause = face_.get_pause().get_neighbor_end() - now;
   if (request.has_manifest)
     request.missing = assembler_.list_missing_packets(*entry.segment, layer_count);
+  // Once the neighbour has begun the segment, only its manifest can say what is lost.
+  if (!request.has_manifest && entry.recovery.has_overheard() && !entry.recovery.has_symbols() &&
+      !request.is_unicast_only) {
+    request.missing = assembler_.estimate_missing_packets(request.key);
+    request.has_captured_blocks = !request.missing.empty();
+  }
   prepare_request(entry, request);
   request.sequence = entry.recovery.record_request(now);
   face_.send_message(entry.upstream.neighbor->address, MessageType::block_request,
@@ -93,6 +99,8 @@ bool RecoveryPolicy::on_reception(Neighbor sender, const Reception& reception) {
     if (recovery.record_corrupt_frame() % kTransportTuning.max_corrupt_count == 0 &&
         is_sender_known(reception))
       feedback_.avoid_neighbor(sender, kTransportTuning.polluter_penalty);
+    // The neighbour has left out the packets that the discarded symbols stood for.
+    if (recovery.has_overheard()) on_gap_detected(entry);
     return false;
   }
   if (reception.symbol_layer) {

@@ -77,7 +77,8 @@ class PhoneRefusalPolicy final : public RefusalPolicy {
                                   count_recent_layers(store_, entry) == 0;
     // Each refusal costs a full pole airtime.
     const bool is_final =
-        reason == ErrorCode::congestion && (is_first_request || is_new_viewer(entry));
+        reason == ErrorCode::congestion &&
+        (is_first_request || is_new_viewer(entry) || entry.segment_number == kAnySegment);
     if (is_final)
       next_admission_at_ =
           scheduler_.now() + random_.draw_duration(kTransportTuning.admission_retry_delay,

@@ -82,8 +82,6 @@ struct StreamState {
   SegmentNumber highest_found_segment = 0;
   /// See SpeculationGate.
   TimePoint next_edge_lookup_at;
-  /// See BranchAdmission: until when a request for this running feed continues an admitted flow.
-  TimePoint admitted_until;
   /// The path to this node and, on a phone, the path to its pole.
   LivePath path;
   LivePath pole_path;

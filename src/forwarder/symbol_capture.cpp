@@ -21,41 +21,41 @@ SymbolCapture::~SymbolCapture() {
     link_.get_face(face).get_device().set_capture_handler([](auto&&...) {});
 }
 
-bool SymbolCapture::try_add_stream(StreamId stream) {
-  if (faces_.empty() ||
-      (expiries_.size() >= CaptureFilter::kMaxPrefixCount && !expiries_.contains(stream)))
-    return false;
-  if (expiries_.insert_or_assign(stream, environment_.now() + 3 * kSegmentDuration).second)
-    update_filter();
-  return true;
+void SymbolCapture::extend_capture() {
+  const TimePoint now = environment_.now();
+  if (std::exchange(expiry_, now + 3 * kSegmentDuration) <= now) update_filter();
 }
 
 void SymbolCapture::update_filter() {
-  const auto is_expired = [&](const auto& item) { return item.second <= environment_.now(); };
-  expiries_.erase(std::remove_if(expiries_.begin(), expiries_.end(), is_expired), expiries_.end());
   std::optional<CaptureFilter> filter;
-  if (!expiries_.empty() && environment_.cpu_limits.is_capture_allowed) {
+  if (is_working()) {
+    if (environment_.now() < expiry_) filter = {.field_prefixes = {encode_symbol_prefix()}};
+  } else if (environment_.cpu_limits.is_capture_allowed) {
+    // Any frame passes, so that routing messages give the answer before viewers come.
     filter.emplace();
-    for (const auto& [stream, expiry] : expiries_)
-      filter->field_prefixes.push_back(encode_symbol_prefix(stream));
   }
   if (std::exchange(filter_, filter) == filter) return;
   for (const FaceId face : faces_) link_.get_face(face).get_device().set_capture_filter(filter);
 }
 
+void SymbolCapture::record_shared_transmission() {
+  const TimePoint now = environment_.now();
+  if (!missed_at_) missed_at_ = now;
+  if (now - *missed_at_ > kTransportTuning.capture_timeout) has_captured_ = false;
+}
+
 bool SymbolCapture::is_working() const {
-  return environment_.cpu_limits.is_capture_allowed &&
-         captured_at_ > environment_.now() - kTransportTuning.capture_memory;
+  return environment_.cpu_limits.is_capture_allowed && has_captured_;
 }
 
 void SymbolCapture::on_frame(Neighbor sender, const Frame& frame) {
   environment_.counters.increment("forwarder.captured_frames");
+  missed_at_.reset();
+  if (!std::exchange(has_captured_, true)) update_filter();
   visit_messages(frame, [&](MessageType type, ByteSpan body) {
     const auto header =
         type == MessageType::block_symbol ? decode_symbol_header(body) : std::nullopt;
-    if (!header) return;
-    captured_at_ = environment_.now();
-    on_symbol_(sender, *header, frame.fragment);
+    if (header) on_symbol_(sender, *header, frame.fragment);
   });
 }
 

@@ -1,15 +1,13 @@
 #pragma once
 
-#include <boost/container/flat_map.hpp>
-
 #include "link/link_layer.hpp"
 #include "link/messages.hpp"
 
 namespace ridgecast {
 
-/// Captures the symbols that neighbours send to each other on the backbone's radios, for the live
-/// feeds that this node requests. No driver reports whether a radio can do so; only
-/// captured symbols show it.
+/// Captures the symbols that neighbours send to each other on the backbone's radios, while this
+/// node requests any live feed. No driver reports whether a radio can do so; only captured symbols
+/// show it.
 class SymbolCapture {
  public:
   /// Gets each captured symbol. Nothing has authenticated its sender.
@@ -20,11 +18,14 @@ class SymbolCapture {
   SymbolCapture& operator=(const SymbolCapture&) = delete;
   ~SymbolCapture();
 
-  /// Captures `stream` for the next few segments. Returns false if the filter has no room for it.
-  bool try_add_stream(StreamId stream);
-  /// Removes the streams that are no longer requested. Call it a few times a second.
+  /// Captures for the next few segment durations.
+  void extend_capture();
+  /// Applies that time and the CPU's limits. Call it a few times a second.
   void update_filter();
-  /// Returns true if a symbol has been captured recently.
+  /// Records that a neighbour has sent symbols which this node should have captured.
+  void record_shared_transmission();
+  /// Returns true if a frame has been captured, and the shared transmissions since then have not
+  /// all been missed for long.
   bool is_working() const;
 
  private:
@@ -34,10 +35,11 @@ class SymbolCapture {
   LinkLayer& link_;
   SymbolHandler on_symbol_;
   std::vector<FaceId> faces_;
-  boost::container::flat_map<StreamId, TimePoint> expiries_;
-  /// Replacing a filter costs the kernel a compilation, so it lists streams rather than segments.
+  TimePoint expiry_;
   std::optional<CaptureFilter> filter_;
-  TimePoint captured_at_ = TimePoint::min();
+  bool has_captured_ = false;
+  /// The first shared transmission since the latest captured frame.
+  std::optional<TimePoint> missed_at_;
 };
 
 /// Returns true if only poles and cameras use `link`, and can hear each other's unicasts on it.

@@ -95,6 +95,8 @@ struct TransportTuning {
   double min_pause_ratio = 0.2;
   /// A channel whose recent busy ratio is lower refuses no branch, and spaces none.
   double min_loaded_busy_ratio = 0.5;
+  /// A late flow with a higher bid, which is that of about two viewers, is never ended.
+  double max_ended_bid = 2.5;
   /// After a backbone has been full, a pole waits up to this long between two branches.
   Duration max_branch_delay = 4s;
 
@@ -190,8 +192,9 @@ struct TransportTuning {
 
   // Overhearing on the backbone.
 
-  /// A node counts as a listener for this long after it has captured a symbol.
-  Duration capture_memory = 10s;
+  /// A listener that captures nothing of its parents' shared transmissions for this long ceases
+  /// to be one.
+  Duration capture_timeout = 5s;
   /// The repair that a new listener is assumed to need, and the weight of each segment's sample.
   double initial_repair_ratio = 0.3;
   double repair_ratio_gain = 0.25;

@@ -71,6 +71,10 @@ struct Tuning {
   /// A dropped layer is not added again for one to two times this long, which is several times the
   /// loop's whole delay. One that a browser has missed stays away for two to three times as long.
   Duration raise_delay = 15s;
+  /// Replaces `raise_delay` between poles when pauses cause a flow's first drop for a while. A
+  /// crowd's arrival makes base layers late for a few seconds, whatever the enhancement layers
+  /// take.
+  Duration short_raise_delay = 5s;
   /// A camera starts each enhancement layer this long after the one below it. Sent at once, they
   /// would saturate the channel while the base layer is still on its way.
   Duration layer_interval = 250ms;

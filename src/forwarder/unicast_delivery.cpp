@@ -68,7 +68,8 @@ void UnicastDelivery::apply_request(const BlockRequest& request, TimePoint now) 
   is_relay = request.is_relay;
   // A receiver keeps the symbols that arrive without their manifest, so they are not sent again.
   needs_manifest_ = !request.has_manifest;
-  if (needs_manifest_) {
+  // Only a delivery that has sent nothing can start from the receiver's estimate.
+  if (needs_manifest_ && !(request.has_captured_blocks && first_whole_block_ == 0)) {
     // An earlier delivery, which has ended, sent the symbols.
     if (is_first_request && !request.missing.empty()) skip_symbols();
     return;
@@ -79,9 +80,9 @@ void UnicastDelivery::apply_request(const BlockRequest& request, TimePoint now) 
   for (auto [block, mask] : request.missing) {
     const bool is_known = segment != nullptr && block < segment->get_block_count(kMaxLayerCount);
     // Unlike a packet, a repair symbol is of use to every neighbour that lacks a part of the block.
-    const bool is_coded =
-        is_listener && is_known &&
-        mask != get_full_mask(segment->get_manifest()->blocks[block].packet_count);
+    const PacketMask all = get_full_mask(
+        is_known ? segment->get_manifest()->blocks[block].packet_count : kMaxBlockPackets);
+    const bool is_coded = is_listener && (is_known || needs_manifest_) && (mask & all) != all;
     if (is_known &&
         (block < segment->get_block_count(1) ? is_base_in_flight()
                                              : is_in_flight() && block >= first_in_flight_block_)) {
@@ -90,7 +91,7 @@ void UnicastDelivery::apply_request(const BlockRequest& request, TimePoint now) 
     }
     missing.push_back({block, is_coded, mask});
   }
-  first_whole_block_ = kMaxSegmentBlocks;
+  first_whole_block_ = needs_manifest_ ? missing.size() : kMaxSegmentBlocks;
   partial_blocks_ = std::move(missing);
 }
 

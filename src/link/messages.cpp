@@ -17,6 +17,7 @@ constexpr std::uint8_t kHandoverFlag = 8;
 /// These are in the second byte of flags.
 constexpr std::uint8_t kListenerFlag = 1;
 constexpr std::uint8_t kRelayFlag = 2;
+constexpr std::uint8_t kCapturedBlocksFlag = 4;
 /// A manifest's flags.
 constexpr std::uint8_t kLongBurstsFlag = 1;
 constexpr std::uint8_t kAfterSymbolsFlag = 2;
@@ -69,11 +70,10 @@ Frame build_symbol_frame(const SymbolHeader& header, Buffer symbol) {
   return build_frame(MessageType::block_symbol, body, std::move(symbol));
 }
 
-Bytes encode_symbol_prefix(StreamId stream) {
-  // The segment, the block, the symbol and the block's shape follow.
-  constexpr std::ptrdiff_t kSuffixSize = sizeof(SegmentNumber) + 3;
-  const Frame frame = build_symbol_frame({.key = {stream, 0}}, {});
-  return {frame.fields.begin(), frame.fields.end() - kSuffixSize};
+Bytes encode_symbol_prefix() {
+  Bytes prefix;
+  ByteWriter(prefix).write_var_number(static_cast<std::uint64_t>(MessageType::block_symbol));
+  return prefix;
 }
 
 std::optional<SymbolHeader> decode_symbol_header(ByteSpan body) {
@@ -125,7 +125,8 @@ Bytes encode_block_request(const BlockRequest& request) {
       (request.is_after_broadcast ? kAfterBroadcastFlag : 0) |
       (request.has_manifest ? kHasManifestFlag : 0));
   writer.write_integer<std::uint8_t>((request.is_listener ? kListenerFlag : 0) |
-                                     (request.is_relay ? kRelayFlag : 0));
+                                     (request.is_relay ? kRelayFlag : 0) |
+                                     (request.has_captured_blocks ? kCapturedBlocksFlag : 0));
   write_milliseconds(writer, request.lifetime);
   writer.write_integer(request.viewer_count);
   for (const float bid : request.bids) writer.write_integer(encode_magnitude(bid));
@@ -154,6 +155,7 @@ std::optional<BlockRequest> decode_block_request(ByteSpan body) {
   const auto capture_flags = reader.read_integer<std::uint8_t>();
   request.is_listener = (capture_flags & kListenerFlag) != 0;
   request.is_relay = (capture_flags & kRelayFlag) != 0;
+  request.has_captured_blocks = (capture_flags & kCapturedBlocksFlag) != 0;
   request.lifetime = read_milliseconds(reader);
   request.viewer_count = reader.read_integer<std::uint16_t>();
   for (float& bid : request.bids) bid = decode_magnitude(reader.read_integer<std::uint8_t>());

@@ -86,6 +86,9 @@ struct BlockRequest {
   bool is_listener = false;
   /// Other poles get the stream from the sender, so they would wait for its repairs too.
   bool is_relay = false;
+  /// With no manifest: `missing` covers the blocks from 0 up of which the sender has captured
+  /// symbols. All later blocks are requested too.
+  bool has_captured_blocks = false;
 
   /// Returns false if the request only asks again for lost packets.
   bool is_initial() const { return !has_manifest || sequence == 1; }
@@ -122,8 +125,8 @@ struct PeerMessage {
 };
 
 Frame build_symbol_frame(const SymbolHeader& header, Buffer symbol);
-/// Returns the bytes with which Frame::fields starts for every symbol of `stream`.
-Bytes encode_symbol_prefix(StreamId stream);
+/// Returns the bytes with which Frame::fields starts for every symbol.
+Bytes encode_symbol_prefix();
 Frame build_manifest_frame(const ManifestHeader& header, Buffer manifest);
 Bytes encode_block_request(const BlockRequest& request);
 Bytes encode_block_status(const BlockStatus& status);

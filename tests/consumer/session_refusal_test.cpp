@@ -17,8 +17,12 @@ class RefusingTransport final : public SegmentTransport {
           on_done(is_full ? make_error(ErrorCode::congestion, "the link is full") : segment);
         });
   }
-  OperationHandle find_live_edge(StreamPtr, Duration, Callback<SegmentNumber>) override {
-    return nullptr;
+  OperationHandle find_live_edge(StreamPtr stream, Duration timeout,
+                                 Callback<SegmentNumber> on_done) override {
+    return node_.get_transport().find_live_edge(
+        std::move(stream), timeout, [this, on_done](const Result<SegmentNumber>& edge) {
+          on_done(is_full ? make_error(ErrorCode::congestion, "the link is full") : edge);
+        });
   }
   void insert_segment(const StreamPtr&, const Segment&) override {}
   unsigned get_layer_ceiling(const Stream&) const override { return 1; }
@@ -47,6 +51,21 @@ struct ClipViewer final : SessionObserver {
   bool is_refused = false;
   OperationHandle session;
 };
+
+TEST(SessionRefusalTest, RefusedQueryForTheLiveEdgeEndsANewSession) {
+  TestMesh mesh;
+  const std::vector<std::size_t> chain = mesh.add_chain(2, 0);
+  mesh.run_for(5s);
+  const Camera camera(mesh, chain[0]);
+  mesh.run_for(6s);
+  Node& node = mesh.get_node(chain.back());
+  RefusingTransport transport(node);
+  transport.is_full = true;
+  const auto consumer = create_consumer(
+      {node.get_environment(), node.get_directory(), transport, create_ceiling_policy});
+  const ClipViewer viewer(*consumer);
+  EXPECT_TRUE(mesh.run_until([&] { return viewer.is_refused; }, 1s));
+}
 
 TEST(SessionRefusalTest, OnlyOneSuccessorOfAStoppedSessionRetries) {
   TestMesh mesh;

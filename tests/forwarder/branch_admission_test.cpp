@@ -54,6 +54,40 @@ TEST_F(BranchAdmissionTest, AdmittedFeedContinuesUntilItsViewersLeave) {
   EXPECT_FALSE(try_admit(7));
 }
 
+TEST_F(BranchAdmissionTest, ViewersOfARestartedCameraMoveToItsNextVersion) {
+  use_live_feed();
+  EXPECT_TRUE(try_admit(0));
+  run_busy_for(6s, 0.92);
+  auto next_version = std::make_shared<Stream>(*stream);
+  next_version->id = StreamId{1};
+  stream = next_version;
+  EXPECT_TRUE(try_admit(kAnySegment, {}));
+  auto other_feed = std::make_shared<Stream>(*stream);
+  other_feed->id = StreamId{2};
+  other_feed->name = *ndn::Name::parse_uri("/site/other");
+  stream = other_feed;
+  EXPECT_FALSE(try_admit(kAnySegment, {}));
+}
+
+TEST_F(BranchAdmissionTest, OverloadEndsOnlyALateFlowOfFewViewers) {
+  use_live_feed();
+  const LocalFetch fetch(environment, table, {.stream = stream}, [](const auto&) {});
+  PendingEntry& entry = fetch.get_entry();
+  const RequestTerms terms{.playback_layer_count = 1};
+  entry.state.advance_edge(0, scheduler.now() + 2s);
+  entry.state.bids[0] = 1;
+  EXPECT_TRUE(admission.try_admit_request(entry, terms));
+  run_busy_for(3s, 0.92);
+  EXPECT_TRUE(admission.try_admit_request(entry, terms));
+  run_busy_for(1500ms, 0.92);
+  EXPECT_TRUE(admission.try_admit_request(entry, {.target = NodeId{7}, .playback_layer_count = 1}));
+  entry.state.bids[0] = 10;
+  EXPECT_TRUE(admission.try_admit_request(entry, terms));
+  entry.state.bids[0] = 1;
+  EXPECT_FALSE(admission.try_admit_request(entry, terms));
+  EXPECT_FALSE(try_admit(1));
+}
+
 TEST_F(BranchAdmissionTest, RoamingViewersOtherPolesAndTransfersAreNotRefused) {
   run_busy_for(3s, 0.92);
   EXPECT_TRUE(try_admit(0, {.playback_layer_count = 1, .established_layer_count = 1}));

@@ -33,6 +33,21 @@ TEST_F(FlowTableTest, DropsUnpaidLayersInOneStepAndAddsThemAfterADelay) {
   EXPECT_EQ(request_for(2 * options.tuning.raise_delay), 4);
 }
 
+TEST_F(FlowTableTest, OnlyTheFirstDropByPausesHasTheShortDelay) {
+  const auto drop_by_pauses = [&] {
+    channel.pause_ratio = 1;
+    channel.unicast.service_seconds = 0.025;
+    EXPECT_EQ(request_for(1s), 1);
+    channel.pause_ratio = 0;
+    channel.unicast.service_seconds = 1e-4;
+  };
+  EXPECT_EQ(request_for(2s), 4);
+  drop_by_pauses();
+  EXPECT_EQ(request_for(2 * options.tuning.short_raise_delay), 4);
+  drop_by_pauses();
+  EXPECT_EQ(request_for(options.tuning.raise_delay - 2s), 1);
+}
+
 TEST_F(FlowTableTest, NewLiveBranchBesideOtherViewersStartsWithTheBaseLayer) {
   auto feed = std::make_shared<Stream>(*stream);
   feed->kind = StreamKind::live;

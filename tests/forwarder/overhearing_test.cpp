@@ -120,6 +120,48 @@ TEST_F(OverhearingTest, ListenerWhoseCaptureStopsStillGetsEachSegment) {
   EXPECT_EQ(mesh.get_counter(parent, "forwarder.shared_symbols"), shared_count);
 }
 
+TEST_F(OverhearingTest, NewViewerStartsFromSymbolsThatItsPoleHadNotRequested) {
+  enable_capture(0.3);
+  const std::size_t newcomer = children.back();
+  children.pop_back();
+  warm_up();
+  // A pole captures only while it requests some live feed.
+  const auto edge = mesh.await_result<SegmentNumber>([&](auto on_done) {
+    return mesh.get_node(newcomer).get_transport().find_live_edge(camera->get_stream(), 1s,
+                                                                  on_done);
+  });
+  ASSERT_TRUE(edge);
+  fetch_next_segment();
+  const std::size_t sent_count = mesh.get_sent_symbol_count(parent);
+  const Result<Segment> segment =
+      mesh.fetch_segment(newcomer, {.stream = camera->get_stream(),
+                                    .segment = camera->get_segment_count() - 1,
+                                    .layer_count = 1});
+  EXPECT_EQ(assemble_layer(segment.value(), 0), expected_payloads[0]);
+  EXPECT_LT(mesh.get_sent_symbol_count(parent) - sent_count, segment->layers[0].size() / 2 + 1);
+}
+
+TEST_F(OverhearingTest, ForgedUnrequestedSymbolsCostOnlyOneRepair) {
+  enable_capture(0);
+  warm_up();
+  const std::size_t newcomer = children.back();
+  children.pop_back();
+  mesh.enable_capture(newcomer, 1);
+  fetch_next_segment();
+  const SegmentKey key{camera->get_stream()->id, camera->get_segment_count() - 1};
+  for (std::uint8_t symbol = 100; symbol < 141; ++symbol) {
+    mesh.inject_captured_frame(parent, newcomer,
+                               build_symbol_frame({key, 0, symbol, 0, kMaxBlockPackets},
+                                                  Buffer(make_payloads(symbol, {1300})[0])));
+  }
+  const TimePoint start = mesh.scheduler.now();
+  const Result<Segment> segment = mesh.fetch_segment(
+      newcomer, {.stream = camera->get_stream(), .segment = key.segment, .layer_count = 1});
+  EXPECT_EQ(assemble_layer(segment.value(), 0), expected_payloads[0]);
+  EXPECT_GT(mesh.get_counter(newcomer, "drop.verification_failed"), 0);
+  EXPECT_LT(mesh.scheduler.now() - start, 200ms);
+}
+
 TEST_F(OverhearingTest, ListenersOutliveTheAddressee) {
   enable_capture(0.2);
   warm_up();

@@ -121,6 +121,16 @@ TEST_F(UpstreamRequesterTest, FailsItsWaitersOnlyAfterSeveralNeighborsRefuse) {
   EXPECT_EQ(requests.back().first, LinkAddress{6});
 }
 
+TEST_F(UpstreamRequesterTest, PhoneTakesTheRefusalOfAnEdgeQueryAsFinal) {
+  const LocalFetch query(environment, table,
+                         {.stream = stream, .segment = kAnySegment, .layer_count = 0},
+                         [](const auto&) {});
+  query.get_entry().upstream.neighbor = neighbor;
+  const auto policy = create_phone_refusal_policy(scheduler, site.random, store, *this);
+  EXPECT_TRUE(policy->on_refusal(query.get_entry(), ErrorCode::congestion));
+  EXPECT_FALSE(policy->on_refusal(query.get_entry(), ErrorCode::not_ready));
+}
+
 TEST_F(UpstreamRequesterTest, ExpiresAWaiterAtItsDeadline) {
   run_blocked_for(4999ms);
   requester.expire_waiters(entry);
