@@ -48,8 +48,6 @@ set(open_bug_tests
     promises.JamCollapseTest.AJamOnASideBranchSparesAFullMainField
     # On a chain that carries 78% of the base layer, some pages are frozen far longer than 22%.
     promises.SpareCapacityTest.OverloadedChainKeepsPagesToItsDeficitOnEverySeed
-    # After an outage, two poles at 85% of their capacity do not resume all viewers within 10 s.
-    promises.CrowdRecoveryTest.TwoNearlyFullPolesResumeAllTheirViewers
 )
 
 # The list holds for the tests' own seeds.

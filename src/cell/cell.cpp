@@ -3,6 +3,7 @@
 #include <cmath>
 #include <utility>
 
+#include "cell/thinning.hpp"
 #include "content/playout_target.hpp"
 #include "link/airtime.hpp"
 
@@ -36,13 +37,13 @@ Admission Cell::admit_browser(const Client& client, double byte_rate, bool is_pl
   // A viewer that has only had sound is a newcomer to the picture.
   const bool is_upgrade = viewer->byte_rate > 0 && byte_rate > 2 * viewer->byte_rate;
   const Standing standing = is_upgrade ? Standing::refused : get_standing(*viewer, is_playing);
-  const double held_rate = viewer->is_admitted(now) ? viewer->byte_rate : 0;
+  const double held_rate = viewer->is_admitted(now) ? viewer->get_min_byte_rate() : 0;
   if (standing != Standing::admitted || is_late()) {
     const TimePoint seniority =
         standing == Standing::admitted ? viewer->admitted_at : TimePoint::max();
-    const double other_rate = viewers_.sum_viewers(now, seniority).byte_rate - held_rate;
+    const double other_rate = viewers_.sum_viewers(now, seniority).min_byte_rate - held_rate;
     const bool is_new = standing == Standing::starting || standing == Standing::refused;
-    double total_rate = other_rate + byte_rate;
+    double total_rate = other_rate + viewer->thinned_share * byte_rate;
     if (is_new) {
       const auto roaming_count = static_cast<double>(stations_.count_arrivals(now).playing_count);
       total_rate += file_byte_rate_ + roaming_count * kTuning.expected_byte_rate;
@@ -106,7 +107,7 @@ double Cell::compute_reserve(Standing standing) {
 
 double Cell::compute_refill_reserve(Standing standing) {
   if (!has_low_slack() ||
-      (standing == Standing::starting && get_load().potential <= kTuning.overfull_load))
+      (standing == Standing::starting && get_load().get_min_potential() <= kTuning.overfull_load))
     return 0;
   // `slack_` does not yet include the second segments of a wave of arrivals.
   const bool is_slack_stale =
@@ -125,7 +126,7 @@ double Cell::compute_roaming_reserve() {
   if (roam_count == 0) return 0;
   // Only where pages wait does a new viewer take the airtime of each one that leaves. The potential
   // load also counts idle pages, which may never play.
-  const double potential_load = get_load().potential;
+  const double potential_load = get_load().get_min_potential();
   if (std::min(potential_load, forecast_demand()) <= kTuning.start_load) return 0;
   // All phones count, so that the rate is known before the first ones play.
   const double playing_count = roam_count / potential_load;
@@ -138,12 +139,26 @@ double Cell::forecast_demand() {
   const TimePoint now = environment_.now();
   const ViewerTotals totals = viewers_.sum_viewers(now);
   const double count = static_cast<double>(totals.refused_count) + starts_.get_count(now);
-  return compute_load(totals.byte_rate + count * kTuning.expected_byte_rate);
+  return compute_load(totals.min_byte_rate + count * kTuning.expected_byte_rate);
+}
+
+void Cell::record_thinned_share(const Client& client, double share) {
+  if (Viewer* viewer = viewers_.find_viewer(client.id)) viewer->thinned_share = share;
+}
+
+bool Cell::should_thin(const Client& client) const {
+  const Viewer* viewer = viewers_.find_viewer(client.id);
+  return viewer != nullptr && viewer->admitted_at >= thinning_start_;
+}
+
+void Cell::update_thinning() {
+  thinning_start_ =
+      find_thinning_start(viewers_, environment_.now(), std::bind_front(&Cell::compute_load, this));
 }
 
 bool Cell::admit_node(double airtime) {
   // Nodes share broadcasts, so only refusing browsers frees much airtime for a hidden pole.
-  const double load = get_load().current - shared_load_;
+  const double load = get_load().get_min_current() - shared_load_;
   const double added_load = kTuning.node_airtime_factor * airtime;
   // No node is ever shed, and a late one's retries make the others late, so their share has a
   // margin.
@@ -250,7 +265,9 @@ void Cell::record_transfer(const Client& client, Duration elapsed, TransferState
 Duration Cell::take_lateness() {
   const Duration slack = std::exchange(min_slack_, Duration::max());
   return std::max(PlayoutTarget{}.get_deadline_margin() / 2 - slack,
-                  needs_channel_pause() ? PauseController::kCheckInterval / 2 : 0s);
+                  needs_channel_pause() || (is_thinning() && count_browsers() > 0)
+                      ? PauseController::kCheckInterval / 2
+                      : 0s);
 }
 
 bool Cell::needs_channel_pause() const {
@@ -302,7 +319,8 @@ CellLoad Cell::get_load() {
   const auto add_viewers = [&](std::size_t count) {
     return compute_load(totals.byte_rate + static_cast<double>(count) * kTuning.expected_byte_rate);
   };
-  return {add_viewers(arrivals.playing_count), add_viewers(totals.waiting_count + arrivals.count)};
+  return {add_viewers(arrivals.playing_count), add_viewers(totals.waiting_count + arrivals.count),
+          compute_load(totals.byte_rate) - compute_load(totals.min_byte_rate)};
 }
 
 std::size_t Cell::count_browsers() const {

@@ -43,6 +43,14 @@ class Cell {
 
   /// Decides on one segment request for `byte_rate`. `is_playing` is the client's own claim.
   Admission admit_browser(const Client& client, double byte_rate, bool is_playing);
+  /// Records the ThinnedCost::airtime_share of the segment that `client` is about to get.
+  void record_thinned_share(const Client& client, double share);
+  /// Returns true if the load requires that `client` get thinned base layers.
+  bool should_thin(const Client& client) const;
+  /// Returns true if the load requires that of any viewer. Enhancement layers must then pause.
+  bool is_thinning() const { return thinning_start_ != TimePoint::max(); }
+  /// Chooses the viewers for should_thin() from the current load.
+  void update_thinning();
   /// Decides on a node that starts a stream, which would add `airtime` to that of
   /// set_node_airtime().
   bool admit_node(double airtime);
@@ -148,6 +156,8 @@ class Cell {
   TimePoint arrivals_until_ = TimePoint::min();
   DecayingCount starts_{kTuning.viewer_timeout};
   TimePoint starved_until_ = TimePoint::min();
+  /// See find_thinning_start().
+  TimePoint thinning_start_ = TimePoint::max();
   Duration slack_ = Duration::max();
   /// The least slack since take_lateness() was last called.
   Duration min_slack_ = Duration::max();

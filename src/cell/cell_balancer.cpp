@@ -15,7 +15,9 @@ double select_load(CellLoad load, bool is_playing) {
   return is_playing ? load.current : load.potential;
 }
 
-bool is_full(CellLoad load) { return load.current + kTuning.load_margin > kTuning.start_load; }
+bool is_full(CellLoad load) {
+  return load.get_min_current() + kTuning.load_margin > kTuning.start_load;
+}
 
 }  // namespace
 
@@ -48,7 +50,7 @@ bool CellBalancer::is_load_needed(CellLoad load, TimePoint now) const {
 bool CellBalancer::has_neighbor_with_capacity(TimePoint now) const {
   return std::ranges::any_of(neighbors_, [&](const auto& item) {
     return now < item.second.expiry && item.second.overlap > kUnknownOverlap &&
-           item.second.load.potential < kTuning.start_load - kTuning.load_margin;
+           item.second.load.get_min_potential() < kTuning.start_load - kTuning.load_margin;
   });
 }
 
@@ -130,13 +132,13 @@ double CellBalancer::compute_excess(CellLoad load, MoveSubject phone, double min
     if (now >= neighbor.expiry || (is_known && address != phone.previous_pole)) continue;
     overlap_sum += neighbor.overlap;
     if (is_full(neighbor.load)) full_overlap_sum += neighbor.overlap;
-    weighted_current_load += neighbor.overlap * neighbor.load.current;
+    weighted_current_load += neighbor.overlap * neighbor.load.get_min_current();
     weighted_load += neighbor.overlap * select_load(neighbor.load, is_playing);
   }
   if (overlap_sum == 0) return 0;
   if (min_load > 0 && weighted_current_load / overlap_sum > kTuning.start_load) return 0;
   // Above its capacity, this pole would shed a viewer instead.
-  if (min_load > 0 && is_playing && load.current <= kTuning.start_load &&
+  if (min_load > 0 && is_playing && load.get_min_current() <= kTuning.start_load &&
       full_overlap_sum > kTuning.max_full_pole_probability * overlap_sum)
     return 0;
   return select_load(load, is_playing) -

@@ -29,6 +29,7 @@ Bytes encode_cell_report(const CellReport& report) {
   writer.write_integer(report.access_point.channel_id);
   writer.write_integer(encode_load(report.load.current));
   writer.write_integer(encode_load(report.load.potential));
+  writer.write_integer(encode_load(report.load.thinning_saving));
   writer.write_integer(encode_load(report.shared_load));
   for (const CellReport::Station& station : report.stations) {
     writer.write_integer(static_cast<std::uint32_t>(station.tag) << 1 |
@@ -43,6 +44,7 @@ std::optional<CellReport> decode_cell_report(ByteSpan bytes) {
   ByteReader reader(bytes);
   CellReport report{{reader.read_integer<LinkAddress>(), reader.read_integer<std::uint16_t>()},
                     {reader.read_integer<std::uint8_t>() * kLoadUnit,
+                     reader.read_integer<std::uint8_t>() * kLoadUnit,
                      reader.read_integer<std::uint8_t>() * kLoadUnit}};
   report.shared_load = reader.read_integer<std::uint8_t>() * kLoadUnit;
   while (reader.has_more()) {

@@ -5,10 +5,15 @@
 namespace ridgecast::cell {
 
 struct CellLoad {
-  /// The share of the radio's capacity that admitted base layers take.
+  /// The share of the radio's capacity that admitted base layers take, if none is thinned.
   double current = 0;
   /// The same if every open page played.
   double potential = 0;
+  /// How much lower both would be with every admitted base layer thinned that can be.
+  double thinning_saving = 0;
+
+  double get_min_current() const { return current - thinning_saving; }
+  double get_min_potential() const { return potential - thinning_saving; }
 };
 
 /// A 31-bit hash of a station's address.

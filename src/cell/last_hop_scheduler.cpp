@@ -2,10 +2,10 @@
 
 #include <utility>
 
+#include "cell/thinning.hpp"
+
 namespace ridgecast::cell {
 namespace {
-
-constexpr double kBytesPerKilobit = 125;
 
 TimePoint compute_deadline(const PlayerRequest& request, TimePoint now) {
   // A stock player buffers at least one segment.
@@ -69,11 +69,17 @@ class LastHopScheduler::ScheduledRequest final : public Operation {
       owner_.limiter_.refund_request(connection_.client->id);
     if (!segment) return send_error(segment.error());
     segment_ = std::move(*segment);
+    if (request_.accepts_thinned && !request_.is_sound_only)
+      thinned_cost_ = compute_thinned_cost(*request_.stream, *segment_.manifest);
+    owner_.cell_->record_thinned_share(*connection_.client, thinned_cost_.airtime_share);
+    const double share =
+        owner_.cell_->should_thin(*connection_.client) ? thinned_cost_.airtime_share : 1;
     response_ = owner_.responses_->add_response(
         {.deadline = deadline_,
          .write_response = std::bind_front(&ScheduledRequest::send_segment, this),
          .get_outstanding_bytes = connection_.get_outstanding_bytes,
-         .min_bytes = static_cast<std::size_t>(get_min_byte_rate() * to_seconds(kSegmentDuration)),
+         .min_bytes =
+             static_cast<std::size_t>(share * get_min_byte_rate() * to_seconds(kSegmentDuration)),
          .is_first_segment = !request_.is_playing,
          .client = connection_.client->id,
          .is_receiver_stalled = connection_.is_receiver_stalled,
@@ -81,6 +87,8 @@ class LastHopScheduler::ScheduledRequest final : public Operation {
   }
 
   void send_segment(AccessCategory category) {
+    const bool is_thinned = thinned_cost_.size_share < 1 && owner_.should_thin(*connection_.client);
+    if (is_thinned) thin_segment();
     if (segment_.layers.size() > 1)
       segment_.layers.resize(
           count_sendable_layers(segment_, owner_.compute_spare_bytes(deadline_)));
@@ -90,7 +98,16 @@ class LastHopScheduler::ScheduledRequest final : public Operation {
       category = AccessCategory::best_effort;
     ticket_.reset();
     const auto published_at = owner_.transport_.estimate_publication_time(segment_.manifest->key);
-    connection_.send_response({std::move(segment_), category, {}, published_at});
+    connection_.send_response({std::move(segment_), category, {}, published_at, is_thinned});
+  }
+
+  void thin_segment() {
+    segment_.layers.resize(1);
+    // The load counts this airtime, so it must not lower the measured capacity too.
+    const double extra_byte_rate =
+        (thinned_cost_.airtime_share - thinned_cost_.size_share) * get_min_byte_rate();
+    owner_.responses_->discount_airtime(std::chrono::round<Duration>(
+        kSegmentDuration * extra_byte_rate / owner_.responses_->get_byte_capacity()));
   }
 
   void send_error(const Error& error) {
@@ -112,6 +129,7 @@ class LastHopScheduler::ScheduledRequest final : public Operation {
   OperationHandle ticket_;
   OperationHandle fetch_;
   Segment segment_;
+  ThinnedCost thinned_cost_;
   OperationHandle response_;
 };
 
@@ -153,7 +171,12 @@ RadioLimits LastHopScheduler::acquire_radio_limits(ViewerId viewer, const Player
 double LastHopScheduler::compute_spare_bytes(TimePoint deadline) {
   check_slack();
   const bool is_paused = cell_->get_face().get_pause().get_end() > environment_.now();
-  return is_paused ? 0 : responses_->compute_spare_bytes(deadline);
+  return is_paused || cell_->is_thinning() ? 0 : responses_->compute_spare_bytes(deadline);
+}
+
+bool LastHopScheduler::should_thin(const Client& client) {
+  update_cell();
+  return cell_->should_thin(client) || slack_ < 0s;
 }
 
 void LastHopScheduler::update_cell() {
@@ -161,13 +184,14 @@ void LastHopScheduler::update_cell() {
   next_update_at_ = environment_.now() + kTuning.socket_poll_period;
   cell_->set_file_byte_rate(responses_->get_file_byte_rate());
   cell_->set_backlogged(responses_->is_backlogged());
+  cell_->update_thinning();
   check_slack();
 }
 
 void LastHopScheduler::check_slack() {
-  const Duration slack = responses_->compute_slack();
-  cell_->set_late(slack < 0s);
-  cell_->record_slack(slack);
+  slack_ = responses_->compute_slack();
+  cell_->set_late(slack_ < 0s);
+  cell_->record_slack(slack_);
 }
 
 }  // namespace ridgecast::cell

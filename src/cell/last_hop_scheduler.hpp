@@ -14,7 +14,7 @@ using SegmentSource = std::function<OperationHandle(
 /// Decides, for every player without a node, whether it is served, with which layers and in which
 /// order. A request passes its client's RequestLimiter and the Cell's admission, gets its segment
 /// from the source, and waits in the ResponseQueue. There it loses the enhancement layers that
-/// would make any base layer late.
+/// would make any base layer late, and then on a full radio half of its pictures.
 class LastHopScheduler {
  public:
   /// `transport` supplies each viewer's ceiling. With a null `cell`, every request is answered as
@@ -40,6 +40,8 @@ class LastHopScheduler {
   RadioLimits acquire_radio_limits(ViewerId viewer, const PlayerRequest& request);
   /// Returns the size of the largest response that is due at `deadline` and delays no base layer.
   double compute_spare_bytes(TimePoint deadline);
+  /// Returns true if the load or late base layers require a thinned one for `client`.
+  bool should_thin(const Client& client);
   bool is_channel_shared() const { return cell_->get_face().get_estimator().is_channel_shared(); }
   /// Gives the cell the state of the ResponseQueue, at most once in each socket poll period.
   void update_cell();
@@ -53,6 +55,8 @@ class LastHopScheduler {
   RequestLimiter limiter_;
   std::optional<ResponseQueue> responses_;
   TimePoint next_update_at_ = TimePoint::min();
+  /// The result of ResponseQueue::compute_slack() in the latest check_slack().
+  Duration slack_ = Duration::max();
   unsigned layer_limit_ = kMaxLayerCount;
 };
 

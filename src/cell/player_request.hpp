@@ -29,6 +29,8 @@ struct PlayerRequest {
   bool is_first_attempt = false;
   /// The response will have only the sound of the base layer.
   bool is_sound_only = false;
+  /// The player can play a thinned base layer, and will not keep it as a whole one.
+  bool accepts_thinned = false;
   /// The live segment exceeds the delay limit. The player may skip the next ones, so they are not
   /// prefetched.
   bool is_overdue = false;
@@ -43,6 +45,8 @@ struct PlayerResponse {
   std::chrono::seconds retry_after{};
   /// When a live segment was published, if that is known.
   std::optional<TimePoint> published_at;
+  /// The player must get the thinned base layer of `segment`, whose manifest lists one.
+  bool is_thinned = false;
 };
 
 /// `admission` is not `admitted`.

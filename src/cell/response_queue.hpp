@@ -53,6 +53,9 @@ class ResponseQueue {
   /// Moves the airtime of a page's refusal from the measured capacity, which would recover only
   /// slowly after a wave of arrivals, to get_file_byte_rate().
   void record_refusal();
+  /// Excludes `airtime` from the measurement of the radio's capacity, because it will not recur or
+  /// the load already counts it.
+  void discount_airtime(Duration airtime);
   /// Returns how much later the waiting responses could start, and still all end by their deadlines
   /// with their `min_bytes`. It is negative if one will be late. Each one's slack counts relative
   /// to its `target`, as PlayoutTarget::normalize_time() gives it.
@@ -102,8 +105,6 @@ class ResponseQueue {
   template <typename Converter>
   Duration find_min_slack(double byte_rate, Converter convert_slack) const;
   void add_file_bytes(double byte_count);
-  /// Excludes `airtime` that will not recur from the measurement of the radio's capacity.
-  void discount_airtime(Duration airtime);
   Duration get_window_time() const;
   bool is_progressing(const Entry& entry) const;
   /// Returns the part of the window that `response` may use.

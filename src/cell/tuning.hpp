@@ -4,6 +4,8 @@
 
 namespace ridgecast::cell {
 
+inline constexpr double kBytesPerKilobit = 125;
+
 /// The constants of the last hop, the same on every site. A load is the share of an
 /// access radio's measured capacity that base layers take. journal/cell-balancing.md has the
 /// measurements.
@@ -68,6 +70,15 @@ struct Tuning {
   double node_airtime_factor = 1.5;
   /// The base layer that an open page is expected to ask for, in bytes a second.
   double expected_byte_rate = 37'500;
+
+  /// The newest viewers get thinned base layers as far as whole ones would exceed this load. The
+  /// admission limits above apply to the load with all of them thinned (journal/thinned-base.md).
+  double thinning_load = 0.9;
+  /// The encoder's nominal thinned rate, relative to its base rate.
+  double min_thinned_share = 2.0 / 3;
+  /// The part of a base layer's airtime that thinning does not lower: waking the phone, and the
+  /// short aggregates at both ends of a transfer.
+  double fixed_airtime_share = 0.25;
 
   /// A playing page gets a segment every 2 s, and an idle one sends a message every 4 s.
   Duration viewer_timeout = 4500ms;

@@ -39,9 +39,18 @@ ViewerTotals ViewerTable::sum_viewers(TimePoint now, TimePoint max_admitted_at) 
     } else if (viewer.admitted_at <= max_admitted_at) {
       ++totals.admitted_count;
       totals.byte_rate += viewer.byte_rate;
+      totals.min_byte_rate += viewer.get_min_byte_rate();
     }
   }
   return totals;
+}
+
+std::vector<const Viewer*> ViewerTable::list_admitted_viewers(TimePoint now) const {
+  std::vector<const Viewer*> admitted;
+  for (const auto& [id, viewer] : viewers_) {
+    if (viewer.is_admitted(now)) admitted.push_back(&viewer);
+  }
+  return admitted;
 }
 
 }  // namespace ridgecast::cell

@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <optional>
+#include <utility>
 
 #include "base/identifiers.hpp"
 #include "cell/admission.hpp"
@@ -14,6 +15,8 @@ struct Viewer {
   std::optional<LinkAddress> station;
   /// The bytes a second of what it was last admitted for; 0 after a refusal.
   double byte_rate = 0;
+  /// ThinnedCost::airtime_share for its latest segment; 1 if it does not accept thinning.
+  double thinned_share = 1;
   /// Lower for a viewer who began to play earlier.
   TimePoint admitted_at = TimePoint::min();
   TimePoint requested_at = TimePoint::min();
@@ -23,6 +26,7 @@ struct Viewer {
   /// Until then its segments are sent first, so that its buffer can cover a move.
   TimePoint move_planned_until = TimePoint::min();
 
+  double get_min_byte_rate() const { return thinned_share * byte_rate; }
   bool is_admitted(TimePoint now) const {
     return byte_rate > 0 && now < requested_at + kTuning.viewer_timeout;
   }
@@ -32,6 +36,8 @@ struct Viewer {
 struct ViewerTotals {
   std::size_t admitted_count = 0;
   double byte_rate = 0;
+  /// The same with every base layer thinned that can be.
+  double min_byte_rate = 0;
   /// The pages that are open but get nothing.
   std::size_t waiting_count = 0;
   /// Those of `waiting_count` that have just been refused.
@@ -44,10 +50,15 @@ class ViewerTable {
   /// Returns null if the table is full. The pointer is valid until the next call.
   Viewer* acquire_viewer(ViewerId id, TimePoint now);
   const Viewer* find_viewer(ViewerId id) const;
+  Viewer* find_viewer(ViewerId id) {
+    return const_cast<Viewer*>(std::as_const(*this).find_viewer(id));
+  }
   /// Makes the viewers on `station` count for nothing until they are heard again.
   void deactivate_station(LinkAddress station);
   /// Leaves out the admitted viewers that began to play after `max_admitted_at`.
   ViewerTotals sum_viewers(TimePoint now, TimePoint max_admitted_at = TimePoint::max()) const;
+  /// The pointers are valid until the next acquire_viewer().
+  std::vector<const Viewer*> list_admitted_viewers(TimePoint now) const;
 
  private:
   boost::unordered_flat_map<ViewerId, Viewer> viewers_;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "content/naming.hpp"
+#include "content/thinned_manifest.hpp"
 #include "security/signed_data.hpp"
 
 namespace ridgecast {
@@ -12,6 +13,9 @@ constexpr std::uint64_t kLayer = 160;
 constexpr std::uint64_t kPayloadSize = 162;
 constexpr std::uint64_t kChunkCount = 164;
 constexpr std::uint64_t kIndexDigests = 166;
+// Even types are not critical, so a decoder that does not list them skips them.
+constexpr std::uint64_t kThinnedSize = 168;
+constexpr std::uint64_t kThinnedDigest = 170;
 
 bool decode_layer(ByteSpan value, Manifest& manifest) {
   const auto fields = ndn::decode_fields<kPayloadSize, kChunkCount, kIndexDigests>(value);
@@ -68,17 +72,41 @@ bool append_layer(Manifest& manifest, std::uint32_t payload_size, std::uint32_t 
   return true;
 }
 
+std::optional<ThinnedBase> read_thinned_base(const Manifest& manifest) {
+  const ByteSpan base_layer =
+      ByteReader(ndn::get_data_content(manifest.packet)).read_element().value;
+  const auto fields = ndn::decode_fields<kThinnedSize, kThinnedDigest>(base_layer);
+  if (!fields) return std::nullopt;
+  const auto& [size_field, digest] = *fields;
+  ThinnedBase thinned_base{ndn::decode_number<std::uint32_t>(size_field).value_or(0)};
+  if (!digest || digest->size() != sizeof(Digest) || thinned_base.payload_size == 0 ||
+      thinned_base.payload_size >= manifest.layers.front().payload_size) {
+    return std::nullopt;
+  }
+  std::ranges::copy(*digest, thinned_base.digest.begin());
+  return thinned_base;
+}
+
 ndn::Encoder encode_manifest_content(const Manifest& manifest) {
+  return encode_manifest_content(manifest, std::nullopt);
+}
+
+ndn::Encoder encode_manifest_content(const Manifest& manifest,
+                                     const std::optional<ThinnedBase>& thinned_base) {
   ndn::Encoder content;
   for (unsigned layer = 0; layer < manifest.layers.size(); ++layer) {
     const auto blocks = manifest.get_layer_blocks(layer);
     ndn::Encoder index_digests;
     for (const Manifest::Block& block : blocks) index_digests.add_encoded(block.index_digest);
-    content.add_nested(
-        kLayer, ndn::Encoder()
-                    .add_number(kPayloadSize, manifest.layers[layer].payload_size)
-                    .add_number(kChunkCount, manifest.get_packet_count(layer) - blocks.size())
-                    .add_nested(kIndexDigests, index_digests));
+    ndn::Encoder fields;
+    fields.add_number(kPayloadSize, manifest.layers[layer].payload_size)
+        .add_number(kChunkCount, manifest.get_packet_count(layer) - blocks.size())
+        .add_nested(kIndexDigests, index_digests);
+    if (layer == 0 && thinned_base) {
+      fields.add_number(kThinnedSize, thinned_base->payload_size)
+          .add_bytes(kThinnedDigest, thinned_base->digest);
+    }
+    content.add_nested(kLayer, fields);
   }
   return content;
 }

@@ -4,6 +4,7 @@
 
 #include "content/manifest.hpp"
 #include "content/naming.hpp"
+#include "content/thinned_manifest.hpp"
 #include "security/signed_data.hpp"
 
 namespace ridgecast {
@@ -105,6 +106,12 @@ bool verify_block(const Manifest::Block& block, std::span<const Buffer> packets)
 Result<Segment> package_segment(const Stream& stream, SegmentNumber number,
                                 std::span<const Bytes> payloads, const Identity& publisher,
                                 std::size_t packet_size) {
+  return package_thinnable_segment(stream, number, payloads, {}, publisher, packet_size);
+}
+
+Result<Segment> package_thinnable_segment(const Stream& stream, SegmentNumber number,
+                                          std::span<const Bytes> payloads, ByteSpan thinned_payload,
+                                          const Identity& publisher, std::size_t packet_size) {
   const ndn::Name name = make_manifest_name(stream.versioned_name, number);
   const auto reject = [&](const std::string& reason) {
     return make_error(ErrorCode::invalid_input,
@@ -128,8 +135,14 @@ Result<Segment> package_segment(const Stream& stream, SegmentNumber number,
     }
     segment.layers.push_back(std::move(*packets));
   }
+  std::optional<ThinnedBase> thinned_base;
+  if (!thinned_payload.empty()) {
+    thinned_base = {static_cast<std::uint32_t>(thinned_payload.size()),
+                    compute_sha256(thinned_payload)};
+  }
   manifest->packet = sign_data(
-      {.name = name, .content = encode_manifest_content(*manifest).get_bytes()}, publisher);
+      {.name = name, .content = encode_manifest_content(*manifest, thinned_base).get_bytes()},
+      publisher);
   return segment;
 }
 

@@ -2,6 +2,7 @@
 
 #include "media/format/fragmented_mp4.hpp"
 #include "media/format/signed_mp4.hpp"
+#include "media/format/thinned_base.hpp"
 
 namespace ridgecast::gateway {
 
@@ -43,23 +44,39 @@ Result<http::Body> FragmentCache::get_thumbnail(const Segment& segment) {
   });
 }
 
+Result<Fragment> FragmentCache::get_thinned_fragment(const Segment& segment,
+                                                     SegmentNumber timeline_index) {
+  const SegmentKey key = segment.manifest->key;
+  if (const auto* found =
+          find_fragment(key, timeline_index, 1, /*is_padded=*/false, /*is_thinned=*/true))
+    return *found;
+  evict_unused_entries();
+  const std::optional<Bytes> payload = media::extract_thinned_base(segment);
+  if (!payload)
+    return make_error(ErrorCode::invalid_input, "the manifest does not list the thinned digest");
+  return media::build_thinned_segment(*payload, timeline_index).map([&](Bytes bytes) {
+    return insert_fragment(key, timeline_index, 1, std::move(bytes), {}, /*is_thinned=*/true);
+  });
+}
+
 Fragment FragmentCache::insert_fragment(SegmentKey key, SegmentNumber timeline_index,
                                         std::size_t layer_count, Bytes bytes,
-                                        std::optional<bool> is_padded) {
+                                        std::optional<bool> is_padded, bool is_thinned) {
   used_bytes_ += bytes.size();
   entries_.push_back({key,
                       timeline_index,
                       is_padded,
-                      {std::make_shared<const Bytes>(std::move(bytes)), layer_count}});
+                      {std::make_shared<const Bytes>(std::move(bytes)), layer_count, is_thinned}});
   return entries_.back().fragment;
 }
 
 const Fragment* FragmentCache::find_fragment(SegmentKey key, SegmentNumber timeline_index,
-                                             std::size_t layer_count, bool is_padded) const {
+                                             std::size_t layer_count, bool is_padded,
+                                             bool is_thinned) const {
   // Most requests are for the newest live segments.
   const auto found = std::find_if(entries_.rbegin(), entries_.rend(), [&](const Entry& entry) {
     return entry.key == key && entry.timeline_index == timeline_index &&
-           entry.fragment.layer_count == layer_count &&
+           entry.fragment.layer_count == layer_count && entry.fragment.is_thinned == is_thinned &&
            entry.is_padded.value_or(is_padded) == is_padded;
   });
   return found == entries_.rend() ? nullptr : &found->fragment;

@@ -9,6 +9,7 @@ namespace ridgecast::gateway {
 struct Fragment {
   http::Body body;
   std::size_t layer_count = 0;
+  bool is_thinned = false;
 };
 
 /// Builds each fMP4 segment once for all the players that request it.
@@ -25,6 +26,9 @@ class FragmentCache {
   Result<Fragment> get_sound_fragment(const Segment& segment, SegmentNumber timeline_index);
   /// Returns the file with the first key frame of `segment`.
   Result<http::Body> get_thumbnail(const Segment& segment);
+  /// Returns the thinned base layer, without the manifest, so that nobody can offer it as a copy.
+  /// Fails unless the manifest lists its digest.
+  Result<Fragment> get_thinned_fragment(const Segment& segment, SegmentNumber timeline_index);
 
  private:
   /// Stands for a thumbnail in an entry's layer count.
@@ -38,9 +42,11 @@ class FragmentCache {
     Fragment fragment;
   };
   const Fragment* find_fragment(SegmentKey key, SegmentNumber timeline_index,
-                                std::size_t layer_count, bool is_padded = false) const;
+                                std::size_t layer_count, bool is_padded = false,
+                                bool is_thinned = false) const;
   Fragment insert_fragment(SegmentKey key, SegmentNumber timeline_index, std::size_t layer_count,
-                           Bytes bytes, std::optional<bool> is_padded = {});
+                           Bytes bytes, std::optional<bool> is_padded = {},
+                           bool is_thinned = false);
   void evict_unused_entries();
 
   std::size_t capacity_bytes_;

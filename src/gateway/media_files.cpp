@@ -37,4 +37,15 @@ Result<Fragment> MediaFiles::get_fragment(const Segment& segment, SegmentNumber 
   return fragment;
 }
 
+Result<Fragment> MediaFiles::get_thinned_fragment(const Segment& segment,
+                                                  SegmentNumber timeline_index) {
+  Result<Fragment> fragment = fragments_.get_thinned_fragment(segment, timeline_index);
+  if (!fragment) {
+    counters_.increment("drop.thinned_digest_mismatch");
+    return get_fragment(segment, timeline_index, /*is_sound_only=*/false);
+  }
+  counters_.increment("gateway.segments_thinned");
+  return fragment;
+}
+
 }  // namespace ridgecast::gateway

@@ -18,6 +18,7 @@ class MediaFiles {
   Result<http::Body> get_thumbnail(const Segment& segment) {
     return fragments_.get_thumbnail(segment);
   }
+  Result<Fragment> get_thinned_fragment(const Segment& segment, SegmentNumber timeline_index);
 
  private:
   Counters& counters_;

@@ -75,10 +75,13 @@ class PageSocket final : public http::WebSocketSession, PageLink {
   Result<SegmentMessage> send_segment(SegmentMessage header, const PlayerResponse& response,
                                       bool is_sound_only) override {
     const auto fragment =
-        media_files_.get_fragment(*response.segment, header.number, is_sound_only);
+        response.is_thinned
+            ? media_files_.get_thinned_fragment(*response.segment, header.number)
+            : media_files_.get_fragment(*response.segment, header.number, is_sound_only);
     if (!fragment) return tl::unexpected(fragment.error());
     const ByteSpan bytes = *fragment->body;
     header.layer_count = fragment->layer_count;
+    header.is_thinned = fragment->is_thinned;
     header.size = bytes.size();
     socket_.set_access_category(response.category);
     queue_text(encode_pole_message(header));

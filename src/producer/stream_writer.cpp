@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "custody/segment_keys.hpp"
+#include "media/format/thinned_base.hpp"
 
 namespace ridgecast::producer {
 namespace {
@@ -276,10 +277,15 @@ Result<> StreamWriter::append_segment(std::vector<Bytes> payloads, SegmentNumber
 
 Result<Segment> StreamWriter::package_payloads(SegmentNumber number,
                                                std::span<const Bytes> payloads) const {
-  auto segment = package_segment(*stream_, number, payloads, request_.publisher, packet_size_);
+  const Bytes thinned_payload = media::thin_base_payload(payloads.front()).value_or(Bytes());
+  const auto package_with_size = [&](std::size_t packet_size) {
+    return package_thinnable_segment(*stream_, number, payloads, thinned_payload,
+                                     request_.publisher, packet_size);
+  };
+  auto segment = package_with_size(packet_size_);
   if (segment || packet_size_ >= kDefaultPacketSize) return segment;
   // A link fragments packets above its MTU, so a small MTU must not limit what can be published.
-  return package_segment(*stream_, number, payloads, request_.publisher, kDefaultPacketSize);
+  return package_with_size(kDefaultPacketSize);
 }
 
 Result<> StreamWriter::write_segment(std::span<const Bytes> payloads) {

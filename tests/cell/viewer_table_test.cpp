@@ -27,14 +27,14 @@ TEST_F(ViewerTableTest, SumsAdmittedViewersAndCountsOtherPagesAsWaiting) {
   admit_viewer(1, 1000);
   admit_viewer(2, 500);
   table.acquire_viewer(ViewerId{3}, now);
-  EXPECT_THAT(table.sum_viewers(now), FieldsAre(2, 1500, 1, 0));
+  EXPECT_THAT(table.sum_viewers(now), FieldsAre(2, 1500, 1500, 1, 0));
 }
 
 TEST_F(ViewerTableTest, OmitsViewersAdmittedAfterTheGivenTime) {
   admit_viewer(1, 1000);
   now += 1s;
   admit_viewer(2, 500);
-  EXPECT_THAT(table.sum_viewers(now, now - 1s), FieldsAre(1, 1000, 0, 0));
+  EXPECT_THAT(table.sum_viewers(now, now - 1s), FieldsAre(1, 1000, 1000, 0, 0));
 }
 
 TEST_F(ViewerTableTest, AdmissionExpiresWithoutRequestsEvenIfThePageIsOpen) {
@@ -42,14 +42,14 @@ TEST_F(ViewerTableTest, AdmissionExpiresWithoutRequestsEvenIfThePageIsOpen) {
   admit_viewer(2, 500);
   now += kTuning.viewer_timeout;
   table.acquire_viewer(ViewerId{1}, now);
-  EXPECT_THAT(table.sum_viewers(now), FieldsAre(0, 0, 1, 0));
+  EXPECT_THAT(table.sum_viewers(now), FieldsAre(0, 0, 0, 1, 0));
 }
 
 TEST_F(ViewerTableTest, DeactivatesOnlyTheViewersOfTheDepartedStation) {
   admit_viewer(1, 1000);
   admit_viewer(2, 500);
   table.deactivate_station(LinkAddress{1});
-  EXPECT_THAT(table.sum_viewers(now), FieldsAre(1, 500, 0, 0));
+  EXPECT_THAT(table.sum_viewers(now), FieldsAre(1, 500, 500, 0, 0));
   EXPECT_NE(table.find_viewer(ViewerId{1}), nullptr);
 }
 

@@ -8,10 +8,10 @@
 namespace ridgecast::gateway {
 namespace {
 
-Segment create_segment(const std::vector<Bytes>& payloads) {
+Segment create_segment(const std::vector<Bytes>& payloads, ByteSpan thinned_payload = {}) {
   const SampleSite site;
   const StreamPtr stream = sign_stream(SampleSite::describe_clip(), site.publisher).value();
-  return package_segment(*stream, 0, payloads, site.publisher).value();
+  return package_thinnable_segment(*stream, 0, payloads, thinned_payload, site.publisher).value();
 }
 
 Segment create_video_segment() {
@@ -56,6 +56,20 @@ TEST(FragmentCacheTest, OnlyBaseLayersAreBuiltWhileResponsesHoldTheCapacity) {
   EXPECT_EQ(cache.get_fragment(segment, 1).value().layer_count, 1);
   held_body.reset();
   EXPECT_EQ(cache.get_fragment(segment, 2).value().layer_count, kMaxLayerCount);
+}
+
+TEST(FragmentCacheTest, AThinnedFragmentIsSeparateAndHasNoManifest) {
+  const std::vector<Bytes> payloads{media::build_thinnable_payloads().front()};
+  const Segment segment = create_segment(payloads, media::thin_base_payload(payloads[0]).value());
+  FragmentCache cache(1 << 20);
+  const Fragment thinned = cache.get_thinned_fragment(segment, 0).value();
+  const Fragment whole = cache.get_fragment(segment, 0).value();
+  EXPECT_TRUE(thinned.is_thinned);
+  EXPECT_FALSE(whole.is_thinned);
+  EXPECT_EQ(cache.get_thinned_fragment(segment, 0).value().body, thinned.body);
+  EXPECT_FALSE(std::ranges::search(*whole.body, segment.manifest->packet).empty());
+  EXPECT_TRUE(std::ranges::search(*thinned.body, segment.manifest->packet).empty());
+  EXPECT_FALSE(FragmentCache(1 << 20).get_thinned_fragment(create_segment(payloads, Bytes(9)), 0));
 }
 
 TEST(FragmentCacheTest, PayloadsThatAreNotVideoAreAnError) {

@@ -41,6 +41,7 @@ Subscription read_subscription(const Json& json) {
   subscription.received_layer_count = read_number(json, "received_layers", 0, 0, kMaxLayerCount);
   subscription.accepts_sound_only = json.value("accepts_sound_only", false);
   subscription.is_sound_only = json.value("is_sound_only", false);
+  subscription.accepts_thinned = json.value("accepts_thinned", false);
   if (json.contains("copies")) {
     const Json& copies = json["copies"];
     subscription.copies = {
@@ -61,6 +62,7 @@ Json write_subscription(const Subscription& subscription) {
   if (subscription.has_played_live) json["has_played_live"] = true;
   if (subscription.accepts_sound_only) json["accepts_sound_only"] = true;
   if (subscription.is_sound_only) json["is_sound_only"] = true;
+  if (subscription.accepts_thinned) json["accepts_thinned"] = true;
   if (const StoredCopies& copies = subscription.copies; !copies.layer_counts.empty())
     json["copies"] = {
         {"id", copies.stream}, {"first", copies.first}, {"layers", copies.layer_counts}};
@@ -156,10 +158,10 @@ std::string encode_pole_message(const StreamMessage& message) {
 
 std::string encode_pole_message(const SegmentMessage& message) {
   return fmt::format(R"({{"type":"segment","request":{},"number":{},"layers":{},"size":{},)"
-                     R"("live_ms":{},"is_jump":{},"hold_ms":{},"max_delay_ms":{}}})",
+                     R"("live_ms":{},"is_jump":{},"hold_ms":{},"max_delay_ms":{}{}}})",
                      message.request_id, message.number, message.layer_count, message.size,
                      message.live_position / 1ms, message.is_jump, message.hold_time / 1ms,
-                     message.max_delay / 1ms);
+                     message.max_delay / 1ms, message.is_thinned ? R"(,"is_thinned":true)" : "");
 }
 
 std::string encode_pole_message(const EndMessage& message) {

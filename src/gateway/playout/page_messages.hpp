@@ -48,6 +48,7 @@ struct Subscription {
   /// The page accepts sound alone while the pole has no room for video, and is now getting that.
   bool accepts_sound_only = false;
   bool is_sound_only = false;
+  bool accepts_thinned = false;
   StoredCopies copies;
 };
 
@@ -93,6 +94,8 @@ struct SegmentMessage {
   Duration hold_time{};
   /// See player::SegmentTiming.
   Duration max_delay{};
+  /// The segment is a thinned base layer, which the page must not store.
+  bool is_thinned = false;
 };
 
 /// The last segment has been sent.

@@ -271,6 +271,7 @@ void SegmentPusher::request_segment() {
       .link_kbps = transfer_.get_link_rate().estimate_usable_kbps(),
       .is_first_attempt = cursor_.get_stalled_time(now()) < kTuning.retry_period,
       .is_sound_only = is_sound_only,
+      .accepts_thinned = subscription_.accepts_thinned,
       .is_overdue = is_request_overdue_,
       .target = get_target()};
   if (!requested_at_) requested_at_ = now();

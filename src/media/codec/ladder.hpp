@@ -17,9 +17,18 @@ struct Preset {
   LayerSpeeds clip_speeds = kFastestSpeeds;
   /// The rate of each layer by itself. The base layer's includes kAudioKbps.
   std::array<std::uint32_t, kMaxLayerCount> layer_kbps{300, 450, 750, 1500};
+  /// The rate of the thinned base layer, with kAudioKbps.
+  std::uint32_t thinned_kbps = 200;
 
   std::uint32_t get_video_kbps(unsigned layer) const {
     return layer_kbps[layer] - (layer == 0 ? kAudioKbps : 0);
+  }
+  /// Returns the rate of the base frames that thinning keeps. They need at least half of the rate,
+  /// and the droppable ones a sixth.
+  std::uint32_t get_thinned_video_kbps() const {
+    const std::uint32_t base_kbps = get_video_kbps(0);
+    return std::clamp(std::max(thinned_kbps, kAudioKbps) - kAudioKbps, base_kbps / 2,
+                      base_kbps * 5 / 6);
   }
 };
 inline constexpr Preset kStandardPreset{{1280, 720}, {5, 7, 7, 8}, {5, 5, 5, 7}};

@@ -19,7 +19,9 @@ constexpr double kFinalMaxExcess = 0.12;
 
 LadderController::LadderController(const Ladder& ladder, const Preset& preset)
     : full_base_size_(ladder.get_layer_sizes().front()), layer_sizes_(ladder.get_layer_sizes()) {
-  for (unsigned layer = 0; layer < kMaxLayerCount; ++layer) {
+  rate_controllers_.emplace_back(preset.get_thinned_video_kbps(), full_base_size_,
+                                 preset.get_video_kbps(0) - preset.get_thinned_video_kbps());
+  for (unsigned layer = 1; layer < kMaxLayerCount; ++layer) {
     rate_controllers_.emplace_back(preset.get_video_kbps(layer), layer_sizes_[layer]);
   }
 }

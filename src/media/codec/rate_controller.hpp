@@ -13,7 +13,10 @@ namespace ridgecast::media {
 /// The model is: frame size = complexity / 2^(quantizer / kHalvingStep).
 class RateController {
  public:
-  RateController(std::uint32_t kbps, FrameSize size);
+  /// With `droppable_kbps`, the layer is a base layer: `kbps` is the rate of the frames that
+  /// thinning keeps, and the droppable frames add at most `droppable_kbps`.
+  RateController(std::uint32_t kbps, FrameSize size,
+                 std::optional<std::uint32_t> droppable_kbps = {});
 
   /// Returns 1 to 63. `frame_index` counts from the segment's key picture. At a scene change, past
   /// frames do not predict the size.
@@ -32,16 +35,29 @@ class RateController {
   /// Returns the mean quantizer of the current segment's inter frames.
   double get_mean_quantizer() const { return mean_quantizer_; }
   /// Returns the share of the current segment's frames that have been recorded.
-  double get_segment_progress() const { return 1.0 * recorded_frame_count_ / kFramesPerSegment; }
+  double get_segment_progress() const { return 1.0 * recorded_frame_count_ / frame_count_; }
   /// Returns the current segment's size, as a multiple of the nominal one, if all of its remaining
   /// frames get the highest quantizer.
   double predict_min_size_ratio() const;
 
  private:
+  /// The budget and the model of a base layer's droppable frames.
+  struct DroppableFrames {
+    double segment_bytes = 0;
+    double remaining_bytes = 0;
+    double complexity = 0;
+    unsigned sample_count = 0;
+  };
+
+  int choose_droppable_quantizer(unsigned frame_index);
+  void record_droppable_frame(std::size_t byte_count);
   double get_initial_quantizer() const;
   void update_quantizer(unsigned frame_index);
   void reset_model();
 
+  std::optional<DroppableFrames> droppable_;
+  /// These and the following counts, sizes and complexities leave out the droppable frames.
+  unsigned frame_count_;
   double segment_bytes_;
   double pixel_count_;
   /// Of the current segment.
@@ -58,6 +74,7 @@ class RateController {
 
   int frame_quantizer_ = 0;
   bool is_key_frame_ = false;
+  bool is_droppable_frame_ = false;
   bool is_scene_change_ = false;
 };
 

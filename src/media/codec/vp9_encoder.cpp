@@ -4,6 +4,8 @@
 
 #include <utility>
 
+#include "media/format/thinned_base.hpp"
+
 namespace ridgecast::media {
 namespace {
 
@@ -47,8 +49,10 @@ vpx_svc_extra_cfg_t build_layer_parameters(const std::vector<FrameSize>& sizes,
   return parameters;
 }
 
-/// Layer s writes reference buffer s alone, so dropping higher layers never affects it.
-vpx_svc_ref_frame_config_t build_references(bool is_key_picture) {
+/// Layer s writes reference buffer s alone, so dropping higher layers never affects it. A droppable
+/// base frame writes kDroppableFrameBuffer instead, so no other base frame depends on it.
+vpx_svc_ref_frame_config_t build_references(unsigned frame_index) {
+  const bool is_key_picture = frame_index == 0;
   vpx_svc_ref_frame_config_t references{};
   for (int layer = 0; layer < kLayerCount; ++layer) {
     const int lower_layer = std::max(layer - 1, 0);
@@ -59,6 +63,10 @@ vpx_svc_ref_frame_config_t build_references(bool is_key_picture) {
     references.reference_golden[layer] = !is_key_picture && layer > 0 ? 1 : 0;
     references.update_buffer_slot[layer] = 1 << layer;
     references.duration[layer] = 1;
+  }
+  if (is_droppable_frame(frame_index)) {
+    references.alt_fb_idx[0] = references.gld_fb_idx[1] = kDroppableFrameBuffer;
+    references.update_buffer_slot[0] = 1 << kDroppableFrameBuffer;
   }
   return references;
 }
@@ -124,7 +132,7 @@ std::vector<Bytes> Vp9Encoder::encode_picture(const AVFrame& picture, bool is_sc
   }
   check_result(vpx_codec_control(&codec_, VP9E_SET_SVC_PARAMETERS, &layer_parameters_));
   vpx_svc_layer_id_t first_layer{};
-  auto references = build_references(is_key_picture);
+  auto references = build_references(frame_index_ % kFramesPerSegment);
   const vpx_image_t image = wrap_picture(picture);
   check_result(vpx_codec_control(&codec_, VP9E_SET_SVC_LAYER_ID, &first_layer));
   check_result(vpx_codec_control(&codec_, VP9E_SET_SVC_REF_FRAME_CONFIG, &references));

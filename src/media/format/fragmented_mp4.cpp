@@ -4,6 +4,7 @@
 
 #include "media/format/mp4_box.hpp"
 #include "media/format/mp4_movie.hpp"
+#include "media/format/thinned_base.hpp"
 #include "media/format/vp9_header.hpp"
 #include "media/format/vp9_level.hpp"
 
@@ -40,7 +41,7 @@ Bytes build_track_fragment(const Track& track, const std::vector<Bytes>& samples
 }
 
 Bytes build_fragment(const SegmentSamples& samples, SegmentNumber segment_index,
-                     U32 held_frame_count = 0) {
+                     U32 held_frame_count = 0, const Track& video_track = kVideoTrack) {
   constexpr U32 kBoxHeaderSize = 8;
   Bytes data;
   ByteWriter writer(data);
@@ -50,7 +51,7 @@ Bytes build_fragment(const SegmentSamples& samples, SegmentNumber segment_index,
 
   const auto build_header = [&](U32 data_offset) {
     return build_box("moof", build_full_box("mfhd", {}, U32{segment_index + 1}),
-                     build_track_fragment(kVideoTrack, samples.video_frames, segment_index,
+                     build_track_fragment(video_track, samples.video_frames, segment_index,
                                           data_offset, held_frame_count),
                      build_track_fragment(kAudioTrack, samples.audio_packets, segment_index,
                                           data_offset + video_size));
@@ -84,6 +85,14 @@ bool is_short_segment(ByteSpan base_payload) {
   const Result<SegmentSamples> base = decode_layer_payload(base_payload);
   return base && (base->video_frames.size() < kFramesPerSegment ||
                   base->audio_packets.size() < kAudioPacketsPerSegment);
+}
+
+Result<Bytes> build_thinned_segment(ByteSpan thinned_payload, SegmentNumber segment_index) {
+  Track video_track = kVideoTrack;
+  video_track.sample_duration *= kThinnedFrameStep;
+  return decode_layer_payload(thinned_payload).map([&](const SegmentSamples& samples) {
+    return build_fragment(samples, segment_index, /*held_frame_count=*/0, video_track);
+  });
 }
 
 Bytes build_sound_init_segment() { return build_movie_header({}, /*has_audio=*/true); }

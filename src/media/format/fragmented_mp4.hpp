@@ -19,7 +19,10 @@ Result<Bytes> build_media_segment(std::span<const Bytes> payloads, SegmentNumber
 /// Returns true if `is_padded` changes the segment whose base layer is `base_payload`.
 bool is_short_segment(ByteSpan base_payload);
 
-/// As the two functions above, but with the audio track alone.
+/// As build_media_segment(), from the result of thin_base_payload(). Each picture lasts longer.
+Result<Bytes> build_thinned_segment(ByteSpan thinned_payload, SegmentNumber segment_index);
+
+/// As build_init_segment() and build_media_segment(), but with the audio track alone.
 Bytes build_sound_init_segment();
 Result<Bytes> build_sound_segment(ByteSpan base_payload, SegmentNumber segment_index);
 

@@ -6,9 +6,8 @@
 namespace ridgecast::media {
 namespace {
 
-// frame_marker 2, profile 0, show_existing_frame 0, frame_type, show_frame 1, error_resilient 1.
+// As kVp9InterFrameFirstByte, with frame_type 0.
 constexpr std::uint32_t kKeyFrameFirstByte = 0b1000'0011;
-constexpr std::uint32_t kInterFrameFirstByte = 0b1000'0111;
 constexpr std::uint32_t kSyncCode = 0x498342;
 constexpr std::uint32_t kRgbColorSpace = 7;
 
@@ -125,7 +124,7 @@ std::optional<Vp9Header> parse_vp9_header(ByteSpan frame, Vp9ReferenceWidths& re
   BitReader bits(frame);
   const std::uint32_t first_byte = bits.read_bits(8);
   const bool is_key_frame = first_byte == kKeyFrameFirstByte;
-  if (!is_key_frame && first_byte != kInterFrameFirstByte) return std::nullopt;
+  if (!is_key_frame && first_byte != kVp9InterFrameFirstByte) return std::nullopt;
   const FrameSetup setup =
       is_key_frame ? read_key_frame_setup(bits) : read_inter_frame_setup(bits, reference_widths);
   bits.read_bits(2);  // frame_context_idx
@@ -142,6 +141,11 @@ std::optional<Vp9Header> parse_vp9_header(ByteSpan frame, Vp9ReferenceWidths& re
     if ((setup.refresh_mask >> index & 1) != 0) reference_widths[index] = setup.width;
   }
   return Vp9Header{is_key_frame, bits.get_bit_count(), setup.key_frame_size};
+}
+
+std::optional<unsigned> read_vp9_refresh_mask(ByteSpan frame) {
+  if (frame.size() < 2 || frame[0] != kVp9InterFrameFirstByte) return std::nullopt;
+  return frame[1];
 }
 
 }  // namespace ridgecast::media

@@ -56,8 +56,10 @@ class GatewayServer::Connection final : public gateway::PageLink {
                                                bool /*is_sound_only*/) override {
     MessageBody body = server_.backend_.build_body(response);
     header.layer_count = body.layer_count;
+    header.is_thinned = response.is_thinned;
     header.size = body.get_size();
     get_counters().increment("page.segments");
+    if (header.is_thinned) get_counters().increment("page.thinned_segments");
     get_counters().increment("page.segment_bytes", header.size);
     socket_->set_category(response.category);
     send_message({MessageKind::segment, encode_pole_message(header), std::move(body)});

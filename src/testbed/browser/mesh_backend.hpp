@@ -8,8 +8,9 @@ namespace ridgecast::testbed {
 /// Serves a pole's simulated pages through the PlayoutService that its real gateway also uses.
 class MeshBackend final : public GatewayBackend {
  public:
-  /// Returns the payload of one layer, in slices of the given size.
-  using LayerSlicer = std::function<Slices(const Segment&, unsigned layer, std::size_t slice_size)>;
+  /// Returns the payload of one layer, or the thinned base layer, in slices of the given size.
+  using LayerSlicer = std::function<Slices(const Segment&, unsigned layer, bool is_thinned,
+                                           std::size_t slice_size)>;
 
   MeshBackend(HttpHost& host, LayerSlicer slice_layer)
       : slice_size_(host.slice_size),
@@ -21,9 +22,11 @@ class MeshBackend final : public GatewayBackend {
 
   MessageBody build_body(const gateway::PlayerResponse& response) override {
     const Segment& segment = *response.segment;
+    if (response.is_thinned)
+      return {.layer_count = 1, .parts = {slice_layer_(segment, 0, true, slice_size_)}};
     MessageBody body{.manifest = split_into_slices(segment.manifest->packet, slice_size_)};
     while (body.layer_count < segment.layers.size())
-      body.parts.push_back(slice_layer_(segment, body.layer_count++, slice_size_));
+      body.parts.push_back(slice_layer_(segment, body.layer_count++, false, slice_size_));
     return body;
   }
 

@@ -130,7 +130,8 @@ void Page::send_status(bool has_subscription) {
 
 gateway::Subscription Page::create_subscription(int next_segment) const {
   gateway::Subscription subscription{.name = session_->name,
-                                     .received_layer_count = session_->received_layer_count};
+                                     .received_layer_count = session_->received_layer_count,
+                                     .accepts_thinned = true};
   if (session_->stream && next_segment != player::kDefaultSegment) {
     subscription.name = session_->stream->versioned_name;
     subscription.revision = session_->stream->revision;
@@ -199,7 +200,7 @@ void Page::on_text(const Json& json, const MessageBody& body, TimePoint started_
     if (source == &body && !policy_.try_accept_segment(now(), timing)) return;
     buffer_segment(key.segment, *source, json.at("is_jump"),
                    started_at + json.at("hold_ms").get<int>() * 1ms);
-    if (source == &body) store_.save_body(key, body);
+    if (source == &body && !json.value("is_thinned", false)) store_.save_body(key, body);
   }
 }
 

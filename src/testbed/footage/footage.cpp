@@ -14,6 +14,7 @@ media::TranscodeOptions create_options(const VideoInput& input, const SiteSettin
   media::TranscodeOptions options{.input = media::resolve_input(input.path),
                                   .preset = kPresets.at(static_cast<std::size_t>(input.preset))};
   std::ranges::copy(settings.layer_kbps, options.preset.layer_kbps.begin());
+  options.preset.thinned_kbps = settings.thinned_kbps;
   Duration length = std::min(settings.duration, kMaxLoopLength);
   const Duration input_length = media::Transcoder(options).get_expected_duration();
   if (input_length > 0s) length = std::min(length, input_length);

@@ -4,6 +4,9 @@
 #include <random>
 #include <utility>
 
+#include "media/format/layer_payload.hpp"
+#include "media/format/thinned_base.hpp"
+#include "media/format/vp9_header.hpp"
 #include "testbed/scenario/sampling.hpp"
 #include "testbed/workload/payload_digest_cache.hpp"
 
@@ -22,6 +25,28 @@ Bytes generate_bytes(std::size_t size, std::uint64_t seed) {
     std::memcpy(&bytes[offset], &word, std::min(sizeof(word), size - offset));
   }
   return bytes;
+}
+
+/// Returns a layer payload of about the size of `bytes`, whose frames consist of them, and whose
+/// thinned base layer has `thinned_share` of that size. Returns `bytes` if they are too few.
+Bytes create_thinnable_payload(Bytes bytes, double thinned_share) {
+  constexpr std::size_t kMinFrameSize = 8;
+  constexpr std::size_t kPairCount = media::kFramesPerSegment / media::kThinnedFrameStep;
+  const std::size_t pair_size = bytes.size() / kPairCount;
+  const auto kept_size = static_cast<std::size_t>(thinned_share * pair_size);
+  if (kept_size < kMinFrameSize || kept_size + kMinFrameSize > pair_size) return bytes;
+  media::SegmentSamples samples;
+  ByteReader reader(bytes);
+  for (unsigned index = 0; index < media::kFramesPerSegment; ++index) {
+    const bool is_droppable = media::is_droppable_frame(index);
+    const std::size_t size = is_droppable ? pair_size - kept_size : kept_size;
+    const std::size_t prefix_size = size < 253 ? 1 : 3;
+    const ByteSpan source = reader.read_bytes(size).subspan(prefix_size);
+    Bytes& frame = samples.video_frames.emplace_back(source.begin(), source.end());
+    frame[0] = media::kVp9InterFrameFirstByte;
+    frame[1] = is_droppable ? 1 << media::kDroppableFrameBuffer : 1;
+  }
+  return media::encode_layer_payload(samples);
 }
 
 void check_publication_step(const auto& result, const std::string& name) {
@@ -94,6 +119,10 @@ std::vector<Bytes> ContentPublisher::generate_payloads(Duration length) const {
     const long size = std::lround(nominal_size * (1 + draw_jitter(spec_.size_jitter, random)));
     payloads.push_back(generate_bytes(std::max(size, 1L), random.draw_bits()));
   }
+  if (!spec_.is_cdn() && length == kSegmentLength) {
+    payloads[0] = create_thinnable_payload(std::move(payloads[0]),
+                                           1.0 * spec_.thinned_kbps / spec_.layer_kbps[0]);
+  }
   return payloads;
 }
 
@@ -110,7 +139,11 @@ void ContentPublisher::append_segment(Duration length) {
     unstored_renditions_.emplace_back(unrecorded_segments_.size(),
                                       std::make_shared<Rendition>(std::move(rendition)));
   }
-  if (spec_.is_cdn()) payloads.resize(1);
+  if (spec_.is_cdn()) {
+    payloads.resize(1);
+  } else if (const std::optional<Bytes> thinned_payload = media::thin_base_payload(payloads[0])) {
+    segment.thinned_digest = compute_payload_digest(*thinned_payload);
+  }
   unrecorded_segments_.push_back(std::move(segment));
   check_publication_step(publication_->append_segment(std::move(payloads)), planned_.name);
 }

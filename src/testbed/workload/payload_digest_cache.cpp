@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "base/checksum.hpp"
+#include "media/format/thinned_base.hpp"
 
 namespace ridgecast::testbed {
 namespace {
@@ -16,10 +17,11 @@ Digest hash_digests(const std::vector<Buffer>& buffers, ByteSpan suffix = {}) {
   return compute_sha256(digests, suffix);
 }
 
-Digest compute_layer_key(const Segment& segment, unsigned layer) {
+Digest compute_layer_key(const Segment& segment, unsigned layer, bool is_thinned = false) {
   Bytes suffix;
   ByteWriter writer(suffix);
   writer.write_integer(layer);
+  writer.write_integer<std::uint8_t>(is_thinned ? 1 : 0);
   writer.write_bytes(segment.manifest->packet.get_digest());
   return hash_digests(segment.layers[layer], suffix);
 }
@@ -44,15 +46,17 @@ std::uint64_t PayloadDigestCache::compute_digest(const Slices& payload) {
   return memoize_digest(hash_digests(payload), [&] { return join_slices(payload); });
 }
 
-Slices PayloadDigestCache::slice_layer(const Segment& segment, unsigned layer,
+Slices PayloadDigestCache::slice_layer(const Segment& segment, unsigned layer, bool is_thinned,
                                        std::size_t slice_size) {
-  const Digest key = compute_layer_key(segment, layer);
+  const Digest key = compute_layer_key(segment, layer, is_thinned);
   const std::unique_lock lock(mutex_);
   for (; sliced_bytes_ > kMaxSlicedBytes; sliced_keys_.pop_front())
     sliced_bytes_ -= count_bytes(sliced_layers_.extract(sliced_keys_.front()).mapped());
   const auto [entry, is_new] = sliced_layers_.try_emplace(key);
   if (is_new) {
-    entry->second = split_into_slices(assemble_layer(segment, layer), slice_size);
+    entry->second = split_into_slices(
+        is_thinned ? media::extract_thinned_base(segment).value() : assemble_layer(segment, layer),
+        slice_size);
     sliced_keys_.push_back(key);
     sliced_bytes_ += count_bytes(entry->second);
   }

@@ -18,8 +18,9 @@ class PayloadDigestCache {
  public:
   LayerDigests compute_digests(const Segment& segment);
   std::uint64_t compute_digest(const Slices& payload);
-  /// `slice_size` is the same in every call.
-  Slices slice_layer(const Segment& segment, unsigned layer, std::size_t slice_size);
+  /// `slice_size` is the same in every call. With `is_thinned`, `layer` is 0.
+  Slices slice_layer(const Segment& segment, unsigned layer, bool is_thinned,
+                     std::size_t slice_size);
 
  private:
   std::uint64_t memoize_digest(const Digest& key, const std::function<Bytes()>& build_payload);

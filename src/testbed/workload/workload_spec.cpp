@@ -80,6 +80,7 @@ WorkloadSpec create_workload_spec(const SitePlan& plan, NodeIndex node, std::str
   WorkloadSpec spec{node, derive_seed(settings.seed, "workload/" + planned.label),
                     settings.duration, settings.layer_kbps, settings.size_jitter};
   if (strategy == kCdnStrategy) spec.rendition_kbps = settings.rendition_kbps;
+  spec.thinned_kbps = settings.thinned_kbps;
   spec.path_mtu = std::min({settings.backbone.mtu, settings.access.mtu, LinkProperties().mtu});
   if (planned.role == DeviceRole::phone) {
     if (!plan.get_group(planned).choices.empty()) spec.viewer = plan.get_group(planned);

@@ -38,6 +38,8 @@ struct WorkloadSpec {
   /// Those that the operator hands to this node.
   std::vector<AnnouncementSpec> announcements;
   bool should_record_announcements = false;
+  /// Seeded base layers can be thinned to this rate. 0 or the base rate means that they cannot.
+  std::uint32_t thinned_kbps = 0;
 
   bool is_cdn() const { return !rendition_kbps.empty(); }
   /// Returns the latest of `power_loss_times` before `time`.
@@ -46,7 +48,8 @@ struct WorkloadSpec {
 BOOST_DESCRIBE_STRUCT(WorkloadSpec, (),
                       (node, seed, duration, layer_kbps, size_jitter, publications,
                        power_loss_times, viewer, is_clip_probe, is_http_server, rendition_kbps,
-                       path_mtu, announcements, should_record_announcements, wall_clock_start))
+                       path_mtu, announcements, should_record_announcements, wall_clock_start,
+                       thinned_kbps))
 
 /// An instruction from the RunDirector to one node's workload. Absent members change nothing.
 struct WorkloadCommand {

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "gateway/playout/playout_service.hpp"
+#include "media/format/sample_frames.hpp"
 #include "support/test_mesh.hpp"
 
 namespace ridgecast::gateway {
@@ -87,6 +88,29 @@ TEST_F(LastHopTest, AFullRadioRefusesANewViewerWithARetryDelay) {
   EXPECT_EQ(response.segment.error().code, ErrorCode::over_capacity);
   EXPECT_GE(response.retry_after, cell::kTuning.refusal_delay);
   EXPECT_LE(response.retry_after, 2 * cell::kTuning.refusal_delay);
+}
+
+TEST_F(LastHopTest, AFullRadioThinsTheNewestViewersThatAcceptItAfterAllLostTheirLayers) {
+  std::vector<Bytes> payloads = media::build_thinnable_payloads();
+  payloads.resize(kMaxLayerCount, Bytes(100));
+  clip = mesh.publish_clip(nodes[0], "/site/thinnable", {payloads});
+  const auto fetch_segment = [&](std::uint64_t viewer, bool accepts_thinned = true) {
+    mesh.run_for(cell::kTuning.socket_poll_period);
+    const PlayerResponse response = fetch_response(
+        ViewerId{viewer},
+        {.enhancement_timeout = 3s, .buffered_time = 6s, .accepts_thinned = accepts_thinned});
+    return std::pair<int, bool>(response.segment.value().layers.size(), response.is_thinned);
+  };
+  for (const std::uint64_t viewer : {1, 2, 3})
+    EXPECT_EQ(fetch_segment(viewer, viewer != 3), std::pair(4, false));
+  // The load exceeds the limit by a sixth of a viewer, and thinning one saves a quarter.
+  const double byte_rate = cell::kTuning.thinning_load * scheduler.estimate_byte_capacity() -
+                           cell.sum_browser_byte_rates() * (1 - 1.0 / 18);
+  ASSERT_EQ(cell.admit_browser({ViewerId{99}, [] { return std::nullopt; }}, byte_rate, false),
+            cell::Admission::admitted);
+  EXPECT_EQ(fetch_segment(1), std::pair(1, false));
+  EXPECT_EQ(fetch_segment(2), std::pair(1, true));
+  EXPECT_EQ(fetch_segment(3, /*accepts_thinned=*/false), std::pair(1, false));
 }
 
 TEST_F(LastHopTest, APageOffTheRadioStartsWithTheBaseLayerOfACachedSegment) {

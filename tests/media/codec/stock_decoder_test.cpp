@@ -5,6 +5,7 @@
 
 #include "media/codec/transcoder.hpp"
 #include "media/format/fragmented_mp4.hpp"
+#include "media/format/thinned_base.hpp"
 
 extern "C" {
 #include <libavutil/cpu.h>
@@ -96,6 +97,27 @@ TEST(StockDecoder, SeesExactTimestampsOnBothTracksAfterThreeDays) {
   }
 }
 
+TEST(StockDecoder, AThinnedBaseLayerHasEverySecondPictureOfTheWholeOne) {
+  const Clip clip = encode_footage(2s, kLightPreset);
+  const Bytes thinned_payload = thin_base_payload(clip.segments.front().front()).value();
+  // The segments before and after the thinned one have two layers.
+  Bytes thinned_file = build_file(clip, {2});
+  ByteWriter(thinned_file).write_bytes(build_thinned_segment(thinned_payload, 1).value());
+  ByteWriter(thinned_file)
+      .write_bytes(build_media_segment(std::span(clip.segments.front()).first(2), 2).value());
+  const auto hash_frames = [](std::string_view options, const Bytes& file) {
+    // Each line has a stream, a presentation time and a hash.
+    return run_command(fmt::format("(ffmpeg -v error -i - {} -fps_mode passthrough -f framemd5 - | "
+                                   "grep -v '^#' | cut -d , -f 1,3,6 | sort)",
+                                   options),
+                       file);
+  };
+  const Lines expected =
+      hash_frames("-vf \"select='not(between(n,60,119)*mod(n,2))'\"", build_file(clip, {2, 1, 2}));
+  EXPECT_EQ(expected.size(), 150 + 3 * kAudioPacketsPerSegment);
+  EXPECT_EQ(hash_frames("", thinned_file), expected);
+}
+
 TEST(StockDecoder, ReadsAThumbnailAsOneSmallKeyFrame) {
   const Clip clip = encode_footage(500ms, kLightPreset);
   const Bytes thumbnail = build_thumbnail(clip.segments.front().front()).value();
@@ -106,10 +128,14 @@ TEST(StockDecoder, ReadsAThumbnailAsOneSmallKeyFrame) {
 
 TEST(Transcoder, EveryLayerOfAClipHasItsNominalRate) {
   const Clip clip = encode_footage(2s, kStandardPreset);
-  for (unsigned layer = 0; layer < kMaxLayerCount; ++layer) {
-    const double kbps = clip.segments.front()[layer].size() * 8 / 2000.0;
-    EXPECT_NEAR(kbps / kStandardPreset.layer_kbps[layer], 1, 0.1) << layer;
-  }
+  const std::vector<Bytes>& payloads = clip.segments.front();
+  const auto compute_kbps = [](const Bytes& payload) { return payload.size() * 8 / 2000.0; };
+  EXPECT_NEAR(compute_kbps(thin_base_payload(payloads[0]).value()) / kStandardPreset.thinned_kbps,
+              1, 0.1);
+  // The droppable frames take only what they need to match the quality of the others.
+  EXPECT_LT(compute_kbps(payloads[0]) / kStandardPreset.layer_kbps[0], 1.1);
+  for (unsigned layer = 1; layer < kMaxLayerCount; ++layer)
+    EXPECT_NEAR(compute_kbps(payloads[layer]) / kStandardPreset.layer_kbps[layer], 1, 0.1) << layer;
 }
 
 /// The parameter is TranscodeOptions::is_live.

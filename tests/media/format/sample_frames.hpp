@@ -3,6 +3,7 @@
 #include <string>
 
 #include "media/format/layer_payload.hpp"
+#include "media/format/thinned_base.hpp"
 
 namespace ridgecast::media {
 
@@ -44,6 +45,18 @@ inline std::vector<Bytes> build_payloads() {
   const SegmentSamples enhancement{base.video_frames};
   base.video_frames.front() = build_key_frame();
   return {encode_layer_payload(base), encode_layer_payload(enhancement)};
+}
+
+/// As build_payloads(), with droppable base frames.
+inline std::vector<Bytes> build_thinnable_payloads() {
+  std::vector<Bytes> payloads = build_payloads();
+  SegmentSamples base = decode_layer_payload(payloads.front()).value();
+  for (unsigned index = 0; index < kFramesPerSegment; ++index) {
+    if (is_droppable_frame(index)) base.video_frames[index][1] = 1 << kDroppableFrameBuffer;
+    base.video_frames[index].resize(20 + index, 0x12);
+  }
+  payloads.front() = encode_layer_payload(base);
+  return payloads;
 }
 
 }  // namespace ridgecast::media

@@ -14,6 +14,7 @@ export interface Subscription {
   received_layers: number;
   accepts_sound_only?: true;
   is_sound_only?: true;
+  accepts_thinned: true;
   copies?: { id: string; first: number; layers: string };
 }
 
@@ -60,6 +61,8 @@ export interface SegmentMessage {
   hold_ms: number;
   /** Absent if the pole runs an older release. */
   max_delay_ms?: number;
+  /** The segment has every second picture of the base layer, and must not be stored. */
+  is_thinned?: true;
 }
 
 export interface EndMessage {

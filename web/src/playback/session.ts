@@ -193,6 +193,7 @@ export class Session implements Subscriber {
       received_layers: this.#layerCounts.get(nextSegment - 1) ?? 0,
       accepts_sound_only: this.#acceptsSoundOnly || undefined,
       is_sound_only: rendition?.isSoundOnly || undefined,
+      accepts_thinned: true,
       copies: this.#stored.describeCopies(rendition?.stream, nextSegment),
     };
   }
@@ -237,7 +238,8 @@ export class Session implements Subscriber {
     this.#isPinned = true;
     this.#failure = undefined;
     this.#liveOrigin = headerReceivedAt - header.live_ms;
-    if (body) this.#stored.saveSegment(next, header.number, header.layers, body);
+    if (body && !header.is_thinned)
+      this.#stored.saveSegment(next, header.number, header.layers, body);
     const startTime = headerReceivedAt + header.hold_ms;
     this.#addSegment(header.number, header.layers, header.is_jump, startTime, body);
   }

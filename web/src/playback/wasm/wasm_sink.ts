@@ -4,8 +4,8 @@ import { AudioClock } from "./audio_clock";
 import { demuxFragment } from "./mp4_demuxer";
 import { drawImage, WasmDecoder } from "./wasm_decoder";
 
-const FRAME_RATE = 30;
-const AUDIO_PACKET_RATE = 50;
+const VIDEO_TIMESCALE = 90_000;
+const AUDIO_TIMESCALE = 48_000;
 const IDLE_DELAY_MS = 8;
 
 interface Frame {
@@ -55,10 +55,15 @@ export class WasmSink implements MediaSink {
     const [audio] = tracks;
     const mainTrack = video ?? audio;
     if (!mainTrack) throw new Error("the segment has no track");
-    const samplesPerSecond = video ? FRAME_RATE : AUDIO_PACKET_RATE;
+    // A thinned segment has half of the usual frame rate.
+    const samplesPerSecond = (video ? VIDEO_TIMESCALE : AUDIO_TIMESCALE) / mainTrack.sampleDuration;
     const start = mainTrack.decodeTime / mainTrack.sampleDuration / samplesPerSecond;
     video?.samples.forEach((data, index) =>
-      this.#frames.push({ position: start + index / FRAME_RATE, isKeyFrame: index === 0, data }),
+      this.#frames.push({
+        position: start + index / samplesPerSecond,
+        isKeyFrame: index === 0,
+        data,
+      }),
     );
     if (audio) this.#clock.addChunk(start, await this.#decoder.decodeAudio(audio.samples));
     this.#bufferEnd = start + mainTrack.samples.length / samplesPerSecond;
