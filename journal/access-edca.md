@@ -3,7 +3,7 @@
 **Problem.** A crowded pole's goodput is well below its radio's. A prototype gained about a tenth from three changes together: a longer backoff for phones, stronger lower queues at the pole
 with more responses in them, and a floor of 128 frames for TCP's window. Each had to be something that Linux really applies, and none had been measured alone.
 
-**Chosen.** Only the phones' CWmin, 63 in place of 15. It gives most of the gain, is the only change that lost nowhere, and holds in every country. `test_retuning.py` (US) and `test_roaming.py` (GB) read it from the phone's driver.
+**Chosen.** Only the phones' CWmin, 63 in place of 15. It gives most of the gain in good sessions, costs narrow-channels nothing, and holds in every country. On one pole it is within the seeds' spread, and one of 300 sessions was not good. `test_retuning.py` (US) and `test_roaming.py` (GB) read it from the phone's driver.
 
 ## Each change
 
@@ -13,7 +13,7 @@ One pole is `bench/capacity/one-pole.toml`, with 100 browsers.
 | change | main-stage x 1.2: good, seeds 1, 2 | narrow-channels: good (admitted), seeds 1, 2 | one pole: kbps, seeds 1 to 3 | overfull-poles: good, seed 1 |
 | --- | --- | --- | --- | --- |
 | none | 0.955, 0.947 | 0.733 (0.912), 0.712 (0.878) | 757, 707, 705 | 0.463 |
-| **P: phones 2/63/1023** | **0.985, 0.987** | **0.748 (0.924), 0.737 (0.915)** | **736, 718, 733** | |
+| **P: phones 2/63/1023** | **0.985, 0.987** | **0.748 (0.924), 0.737 (0.915)** | **736, 718, 733** | **0.487** |
 | Q: both lower queues 1/7/63 | 0.979, 0.984 | 0.721 (0.909) | 738 | |
 | R: ratios 0.8 and 0.5 | 0.744, 0.779 | | 749 | |
 | TCP's initial window 44 | 0.974, 0.978 | | 743 | |
@@ -24,6 +24,9 @@ One pole is `bench/capacity/one-pole.toml`, with 100 browsers.
 | P, Q, R, window at least 128 | 0.993, 0.997 | | 796 | |
 | P, Q, R with CWmin 127 for phones | 0.990 | | | |
 | P, best effort 2/15/63, ratio 0.8 | 0.979 | 0.736 (0.918), 0.716 (0.874) | 787, 744, 770 | |
+
+On unlimited-backbone, seed 1, no change plays 1,420 kbps with 0.999 good sessions, P 1,425 with 0.999, and P, Q and R 1,477 with 0.997. So P serves more viewers, but gives no better picture.
+`cdn` has the same radios. With `--layers 1` on main-stage x 1.2, seed 1, it goes from 0.984 to 0.986.
 
 With ETSI's minimums, which Linux enforces (best effort 3/15/63, background 7/15/1023, and AIFSN 3 for phones):
 

@@ -21,7 +21,7 @@ Prefixes are compared shortest first, because a load beyond the frame rejects it
 
 ## Checks
 
-A unit test attaches 300 random filters to a Unix socket and compares the kernel's verdict on 30,000 frames with the model's filter. On hwsim the kernel passed exactly the selected frames,
+A unit test attaches 300 random filters to a Unix socket and compares the kernel's verdict on 30,000 frames with the model's filter. The fuzz target ran 20 million random mutations under ASan and UBSan with no finding; it has not run under libFuzzer. On hwsim the kernel passed exactly the selected frames,
 and none of the 80 that the pole itself sent or was sent. A paused process kept 911 of 1,500 frames, and counted the other 589.
 
 With the daemons under their units, a camera and three watching poles: two poles each played 937,500 bytes while 26,000 were addressed or broadcast to them. With the monitor interfaces deleted, each received 1,092,000, and no viewer missed a segment.
