@@ -13,22 +13,24 @@ from programs import BIN, ROOT, run_program
 from video import create_noise
 
 LINK_MBPS = 10
-# In base layers of 300 kbps.
-LINK_CAPACITY = LINK_MBPS * TCP_PAYLOAD_RATIO / 0.3
+# Only a page accepts a thinned base layer.
+MIN_VIEWER_MBPS = {"page": 0.2, "hls": 0.3}
 
 
 @pytest.mark.parametrize("client_kind", ["page", "hls"])
 def test_a_pole_admits_about_as_many_viewers_as_its_link_carries(
     site: Site, client_kind: str
 ) -> None:
-    # The nominal rate suggests room for 45 viewers, so only a measurement gives the right count.
+    # The nominal rate suggests room for 45 whole or 60 thinned base layers, so only a measurement
+    # gives the right count.
     festival = AccessSite(site, LINK_MBPS, unicast_mbps=30)
     festival.start_camera(create_noise(site.directory / "noise.mp4"))
     arrival_times_s = [index / 4 for index in range(60)]
     crowd = festival.start_crowd(FEED, arrival_times_s, duration_s=40, client_kinds=[client_kind])
     results = wait_for_crowd(crowd)
     playing = [result for result in results if result.watched_s > 10]
-    assert 0.7 * LINK_CAPACITY <= len(playing) <= LINK_CAPACITY
+    link_capacity = LINK_MBPS * TCP_PAYLOAD_RATIO / MIN_VIEWER_MBPS[client_kind]
+    assert 0.7 * link_capacity <= len(playing) <= link_capacity
     assert all(result.was_refused for result in results if result.startup_s is None)
     # A segment plays for 2 s. Half of that rate leaves room for a slow host, not for a collapse.
     assert all(result.segment_count >= result.watched_s / 4 for result in playing)
