@@ -6,11 +6,11 @@ namespace ridgecast {
 
 SymbolCapture::SymbolCapture(Environment& environment, LinkLayer& link, SymbolHandler on_symbol)
     : environment_(environment), link_(link), on_symbol_(std::move(on_symbol)) {
-  for (FaceId face = 0; face < link.get_face_count(); ++face) {
+  for (std::size_t face = 0; face < link.get_face_count(); ++face) {
     if (!can_share_unicasts(link.get_properties(face))) continue;
     faces_.push_back(face);
     link.get_face(face).get_device().set_capture_handler(
-        [this, face](LinkAddress sender, LinkAddress, const Frame& frame) {
+        [this, face = faces_.back()](LinkAddress sender, LinkAddress, const Frame& frame) {
           on_frame({face, sender}, frame);
         });
   }
