@@ -1,0 +1,42 @@
+# A pole's CPU is a capacity
+
+**Problem.** On 6.4% of a core, a pole relayed all four layers of eight feeds while its pages could not start: 62 to 84 of 200 sessions were good, and 0 at 1cce79a.
+
+**The signal.** CPU time says nothing without the process's share of the core, which it cannot know. A timer's lateness says little too: the loop runs its timers before each
+handler, so in a saturated simulation they were only 10 to 50 ms late. The signal is therefore the part of each busy period beyond 200 ms (`BacklogMeter`).
+An integrator turns it into a mean layer limit. Its reserve absorbs one stall of under 1 s, so that a noisy host lowers nothing.
+
+## Real daemons
+
+`bench/pole/pole_load.py --duration-s 30`, three alternating runs on an idle host:
+
+| | 1cce79a | 6a186277 |
+| --- | --- | --- |
+| 6.4%: good; frozen | 0, 0, 0; 173 to 188 | 200, 200, 185; 0 |
+| 6.4%: CPU used, %; relayed layers | 6.5; 1.2, by accident | 4.5 to 5.0; 1.4 to 1.7 |
+| 3.4%: started; frozen; good | 30, 26; 30, 1; 0, 25 (one run's clients failed) | 200, 191, 200; 2, 23, 15; 47, 7, 7 |
+
+At 3.4% the wave of arrivals alone saturates the loop: each page opens ten connections. So most pages are refused, and are admitted after the wave.
+
+**The first design collapsed.** It closed admission as soon as the level reached its minimum, ended sessions after 5 s of saturation, and regrew by 5% a second. On a host with 25% steal
+time it shed down to 13 viewers, 12 of them frozen, because shedding does nothing against the cost of arrivals. With the capacity held at 90% of the sessions or more, faster regrowth and thumbnails
+refused, 118 played there and 4 froze.
+
+## Simulation
+
+One pole and 150 browsers that arrive in 20 s. Cells are sessions that play / that stall, on seeds 1 to 3.
+`F`, `S` and `L` are the shares of time behind at which admission stops, resumes, and ends sessions.
+
+| design | 1 feed, 3.5% | 1 feed, 2% | 8 feeds, 4.5% | 8 feeds, 3% |
+| --- | --- | --- | --- | --- |
+| no controller | 114-116 / 3-19 | 67-71 / 54-59 | 94-96 / 40-59 | 47-49 / 39-41 |
+| F 0.7, S 0.5, 2 layers a second | 88-104 / 0 | 44-52 / 4-18 | 60-86 / 0-3 | 27-50 / 0-46 |
+| F 0.9, S 0.8 | 115-116 / 0-3 | 58-59 / 22-28 | 92-95 / 1-11 | 36-41 / 0-7 |
+| F 0.85, S 0.8, 4 layers a second | 112-114 / 0-1 | 58 / 9-21 | 92-93 / 0-1 | 39-55 / 1-51 |
+| that, L 0.96, growth only while not behind (seeds 1 to 5) | 111-117 / 4-35 | 55-60 / 13-28 | 89-94 / 1-17 | 35-62 / 1-61 |
+| **F 0.75, S 0.7, L 0.98** (seeds 1 to 5) | 103-111 / 0 | 50-53 / 3-17 | 73-90 / 0-1 | 33-78 / 0-75 |
+
+- I expected the controller to win everywhere. With one feed at 3.5%, no controller has 94 to 112 good sessions against 70 to 99, because the cell already measures a slow CPU as a slow radio and refuses nobody early.
+- The fourth row looked best on three seeds, and stalled 68 sessions on seeds 4 and 5. It ended sessions only when timers or the response queue were late, and late fetches show in neither.
+- The last column still collapses on two seeds of five. That pole is also the only custodian of eight cameras, and nothing sheds custody. That is my reading; it was not isolated.
+- The model's costs were guessed from a profile and then compared: 5.7% where the real pole used 4.7% when short, and 10.5% where it used 16.6% with a whole core. A loop that is behind works in larger batches.
