@@ -3,7 +3,7 @@
 **Problem.** On 6.4% of a core, a pole relayed all four layers of eight feeds while its pages could not start: 62 to 84 of 200 sessions were good, and 0 at 1cce79a.
 
 **The signal.** CPU time says nothing without the process's share of the core, which it cannot know. A timer's lateness says little too: the loop runs its timers before each
-handler, so in a saturated simulation they were only 10 to 50 ms late. The signal is therefore the part of each busy period beyond 200 ms (`BacklogMeter`).
+handler, so in a saturated simulation they were mostly under 50 ms late. The signal is therefore the part of each busy period beyond 200 ms (`BacklogMeter`).
 An integrator turns it into a mean layer limit. Its reserve absorbs one stall of under 1 s, so that a noisy host lowers nothing.
 
 ## Real daemons
