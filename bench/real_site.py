@@ -143,7 +143,8 @@ def watch_in_chromium(number: int, pole: Node, name: str, start_at: float, end_a
     address = FIRST_NODE_ADDRESS + pole["index"]
     route = f"ip route replace local {address} dev lo src {FIRST_CHROMIUM_ADDRESS + number}"
     subprocess.run([*prefix, *route.split()], check=True)
-    with open_page(command_prefix=prefix) as page:
+    # The priority of the daemons, whose frames a starting browser would otherwise delay.
+    with open_page(command_prefix=["nice", "-n", "10", *prefix]) as page:
         page.load_url(f"http://{address}/")
         page.click_element(f'a[href^="#{name}"]')
         tapped_at = time.monotonic()

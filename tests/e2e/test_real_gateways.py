@@ -1,8 +1,11 @@
 """Checks `emulate --real-gateways`, on one host and on several."""
 
 import json
+import os
+import signal
 import subprocess
 import sys
+import time
 from collections import defaultdict
 from operator import itemgetter
 from pathlib import Path
@@ -126,6 +129,17 @@ def test_access_link_is_no_faster_than_its_radio(site: Site, tmp_path: Path) -> 
     prefix = ["nsenter", "--user", "--net", "--preserve-credentials", "--target", process_id]
     seconds = float(run_program(*prefix, sys.executable, "-c", TRANSFER_SCRIPT).stdout)
     assert seconds > 500_000 * 8 / 2e6
+
+
+def test_stalled_crowd_process_makes_the_run_invalid(site: Site, tmp_path: Path) -> None:
+    [host] = start_hosts(site, tmp_path, f"duration_s = 6\n{SITE}", 1)
+    wait_for_run_start(tmp_path / "0")
+    process_id = int((tmp_path / "0/nodes/.crowds/0/ridgecast.pid").read_text())
+    os.kill(process_id, signal.SIGSTOP)
+    time.sleep(1)
+    os.kill(process_id, signal.SIGCONT)
+    assert "NOT VALID" in host.communicate(timeout=300)[0]
+    assert json.loads((tmp_path / "0/summary.json").read_text())["longest_stall_ms"] > 500
 
 
 def test_host_that_leaves_ends_the_run_on_the_others(site: Site, tmp_path: Path) -> None:

@@ -72,7 +72,10 @@ class Crowd final : EventSink {
 
   void send_report() {
     const TimePoint now = EventLoop::read_clock();
-    write_crowd_report({now - report_time_, std::exchange(context_.received_bytes, {})},
+    // Timers run between reads, so they stay punctual in a process whose reads fall behind.
+    const Duration lateness =
+        std::max(now - report_time_, std::exchange(context_.longest_read_delay, {}));
+    write_crowd_report({lateness, std::exchange(context_.received_bytes, {})},
                        stream_.prepare_output());
     report_time_ = now + kCrowdReportPeriod;
     report_timer_.start_at(report_time_);

@@ -1,6 +1,7 @@
 #include "testbed/crowd/phone_link.hpp"
 
 #include <linux/filter.h>
+#include <netinet/tcp.h>
 
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/beast/http.hpp>
@@ -29,6 +30,13 @@ void set_silence(int descriptor, bool is_silent) {
   const sock_fprog program{1, &drop_packet};
   setsockopt(descriptor, SOL_SOCKET, is_silent ? SO_ATTACH_FILTER : SO_DETACH_FILTER, &program,
              sizeof program);
+}
+
+Duration read_time_since_last_data(int descriptor) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info.tcpi_last_data_recv * 1ms;
 }
 
 }  // namespace
@@ -228,6 +236,8 @@ class GatewayConnection : public std::enable_shared_from_this<GatewayConnection>
     Bytes& file = segment_.value().file;
     file.insert(file.end(), part.begin(), part.end());
     if (file.size() < segment_->size) return call_handler(&PoleConnection::Handlers::on_part);
+    context_.longest_read_delay = std::max(context_.longest_read_delay,
+                                           read_time_since_last_data(get_socket().native_handle()));
     PartialSegment segment = *std::exchange(segment_, std::nullopt);
     call_handler(&PoleConnection::Handlers::on_message,
                  Message{MessageKind::segment, std::move(segment.header),

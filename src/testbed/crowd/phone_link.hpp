@@ -17,6 +17,8 @@ struct CrowdContext {
   std::map<std::string, std::string> versioned_names;
   /// The bytes that each pole has delivered since they were last reported.
   std::map<NodeIndex, std::uint64_t> received_bytes;
+  /// The longest time for which a complete segment has waited in its socket, in that period.
+  Duration longest_read_delay{};
 };
 
 class GatewayConnection;

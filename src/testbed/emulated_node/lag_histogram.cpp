@@ -18,10 +18,10 @@ void LagHistogram::add_sample(Duration lag) {
   ++counts_[bucket];
 }
 
-Duration LagHistogram::get_p99() const {
+Duration LagHistogram::get_percentile(unsigned percent) const {
   const std::uint64_t total = std::reduce(counts_.begin(), counts_.end());
   std::size_t bucket_count = 0;
-  for (std::uint64_t sum = 0; sum * 100 < total * 99;) sum += counts_[bucket_count++];
+  for (std::uint64_t sum = 0; sum * 100 < total * percent;) sum += counts_[bucket_count++];
   return from_seconds(kScaleSeconds *
                       (std::exp2(static_cast<double>(bucket_count) / kBucketsPerDoubling) - 1));
 }

@@ -9,8 +9,9 @@ namespace ridgecast::testbed {
 class LagHistogram {
  public:
   void add_sample(Duration lag);
-  /// Returns the upper bound of the bucket that holds the 99th percentile.
-  Duration get_p99() const;
+  /// Returns the upper bound of the bucket that holds the percentile `percent`.
+  Duration get_percentile(unsigned percent) const;
+  Duration get_p99() const { return get_percentile(99); }
 
   Bytes encode_counts() const;
   /// Adds the samples of another histogram's encode_counts().

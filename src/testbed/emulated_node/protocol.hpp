@@ -110,7 +110,7 @@ void write_phone_state(const PhoneState& state, Bytes& output);
 PhoneState read_phone_state(ByteSpan body);
 
 struct CrowdReport {
-  Duration lateness{};  ///< Of the timer that sends this report.
+  Duration lateness{};  ///< The longest, of a timer or of reading a segment.
   /// By pole, since the previous report.
   std::map<NodeIndex, std::uint64_t> received_bytes;
 };

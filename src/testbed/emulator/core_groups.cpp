@@ -5,21 +5,18 @@ namespace {
 
 constexpr std::size_t kMinNodesPerGroup = 50;
 constexpr std::size_t kMinCoresPerGroup = 2;
-constexpr std::size_t kRadioCoreCount = 2;
-constexpr std::size_t kMinCoresWithReserve = 8;
 
 }  // namespace
 
-CoreGroups::CoreGroups(std::size_t group_count, std::size_t node_count, bool has_backbone_thread) {
+CoreGroups::CoreGroups(std::size_t group_count, std::size_t node_count) {
   cpu_set_t usable_cores{};
   sched_getaffinity(0, sizeof usable_cores, &usable_cores);
-  std::size_t core_count = std::max(CPU_COUNT(&usable_cores), 1);
-  if (has_backbone_thread && core_count >= kMinCoresWithReserve) core_count -= kRadioCoreCount;
+  const std::size_t core_count = std::max(CPU_COUNT(&usable_cores), 1);
   if (group_count == 0) {
     group_count = std::min(node_count / kMinNodesPerGroup, core_count / kMinCoresPerGroup);
   }
   core_sets_.resize(std::clamp<std::size_t>(group_count, 1, core_count));
-  for (std::size_t core = 0, rank = 0; core < CPU_SETSIZE && rank < core_count; ++core) {
+  for (std::size_t core = 0, rank = 0; core < CPU_SETSIZE; ++core) {
     if (!CPU_ISSET(core, &usable_cores)) continue;
     CPU_SET(core, &core_sets_[rank * get_group_count() / core_count]);
     ++rank;

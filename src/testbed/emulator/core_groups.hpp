@@ -10,9 +10,8 @@ namespace ridgecast::testbed {
 /// daemons, so that waking one seldom interrupts another core (journal/emulator-lag.md).
 class CoreGroups {
  public:
-  /// A `group_count` of 0 selects a count for `node_count`. With `has_backbone_thread`, a large
-  /// host keeps some cores out of the groups, so that the radios' threads find them idle.
-  CoreGroups(std::size_t group_count, std::size_t node_count, bool has_backbone_thread = false);
+  /// A `group_count` of 0 selects a count for `node_count`.
+  CoreGroups(std::size_t group_count, std::size_t node_count);
 
   std::size_t get_group_count() const { return core_sets_.size(); }
   std::size_t get_group(NodeIndex node) const { return node % get_group_count(); }

@@ -15,6 +15,7 @@
 #include "testbed/emulator/remote_hosts.hpp"
 #include "testbed/emulator/site_directory.hpp"
 #include "testbed/history/json.hpp"
+#include "testbed/history/text_file.hpp"
 
 namespace ridgecast::testbed {
 namespace {
@@ -26,6 +27,7 @@ constexpr Duration kMaxSilence = 10s;
 constexpr Duration kMaxFinalSilence = 2s;
 /// A longer interval between checks is a pause of the emulator or of its host.
 constexpr Duration kMaxSilenceStep = 200ms;
+constexpr Duration kLagPeriod = 5s;
 
 /// Runs the faults, the history and the media on the calling thread. With real gateways, the
 /// backbone radios run on another.
@@ -89,6 +91,7 @@ class Emulation final : SiteRun {
 
   const SitePlan& plan_;
   const std::vector<ProcessSpec>& processes_;
+  std::filesystem::path output_directory_;
   SharedDaemonOutput output_;
   EmulatorContext context_;
   /// Polled at each control step, for signals and fault requests.
@@ -110,6 +113,7 @@ class Emulation final : SiteRun {
   TimePoint run_start_;
   EventBuffer history_;
   LagHistogram notification_lag_;
+  std::map<std::int64_t, LagHistogram> period_lags_;  ///< The same, by kLagPeriod.
   Duration longest_crowd_stall_{};
 };
 
@@ -119,6 +123,7 @@ Emulation::Emulation(const SitePlan& plan, const std::vector<ProcessSpec>& proce
     : SiteRun(plan, options),
       plan_(plan),
       processes_(processes),
+      output_directory_(options.output_directory),
       context_{plan, processes, get_auditor(), output_, emulator_options.has_real_gateways},
       hosts_(sockets
                  ? static_cast<SiteHosts&>(remote_hosts_.emplace(context_, get_network(), *sockets))
@@ -182,6 +187,7 @@ std::vector<Submission> Emulation::collect_output() {
   ready_count_ += output.ready_processes.size();
   for (const auto& [index, report] : output.lag_reports) {
     notification_lag_.add_counts(report);
+    period_lags_[media_.get_model_time() / kLagPeriod].add_counts(report);
     if (silences_[index]) silences_[index] = 0s;
   }
   for (const auto& [index, report] : output.crowd_reports) {
@@ -248,16 +254,29 @@ void Emulation::run_to_end() {
 void Emulation::write_results() {
   RunOutcome outcome{.driver = "emulate",
                      .process_count = process_count_,
-                     .lag_p99 = std::max(media_.get_lag().get_p99(), notification_lag_.get_p99()),
                      .longest_stall = std::max(media_.get_longest_stall(), longest_crowd_stall_)};
+  std::string lag_text = "direction,from_s,p50_ms,p90_ms,p99_ms\n";
+  const auto add_lag = [&](std::string_view direction, const LagHistogram& lag,
+                           std::optional<Duration> period_start = {}) {
+    if (!period_start) outcome.lag_p99 = std::max(outcome.lag_p99, lag.get_p99());
+    lag_text +=
+        fmt::format("{},{}", direction, period_start ? std::to_string(*period_start / 1s) : "");
+    for (const unsigned percent : {50, 90, 99})
+      lag_text += fmt::format(",{:.2f}", 1000 * to_seconds(lag.get_percentile(percent)));
+    lag_text += '\n';
+  };
+  add_lag("to_daemons", notification_lag_);
+  add_lag("to_model", media_.get_lag());
   AirtimeLedger backbone_airtime;
   if (backbone_) {
     backbone_->stop_thread();
     const RealTimeMedia& media = backbone_->get_media();
-    outcome.lag_p99 = std::max(outcome.lag_p99, media.get_lag().get_p99());
+    add_lag("to_backbone_model", media.get_lag());
     outcome.longest_stall = std::max(*outcome.longest_stall, media.get_longest_stall());
     backbone_airtime = backbone_->sum_ledgers();
   }
+  for (const auto& [period, lag] : period_lags_) add_lag("to_daemons", lag, period * kLagPeriod);
+  write_text_file(output_directory_ / "lag.csv", lag_text);
   const HostResult result = hosts_.finish_run();  // Workers use the auditor, which is read next.
   outcome.host_drop_count = result.drop_count;
   outcome.longest_stall = std::max(*outcome.longest_stall, result.longest_stall);

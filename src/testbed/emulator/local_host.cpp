@@ -12,15 +12,16 @@ LocalHost::LocalHost(const EmulatorContext& context, const SiteNetwork& network,
                      const RunOptions& options, const EmulatorOptions& emulator_options)
     : processes_(context.processes),
       rate_script_path_(options.output_directory / "access-links.tc"),
-      cores_(options.thread_count, count_programs(processes_, emulator_options.host_index),
-             context.has_backbone_thread),
+      cores_(options.thread_count, count_programs(processes_, emulator_options.host_index)),
       multicast_releases_(context.plan.nodes.size()),
-      supervisor_(processes_, cores_, context.output) {
+      supervisor_(processes_, emulator_options.has_real_gateways ? nullptr : &cores_,
+                  context.output) {
   create_site_directory(context.plan, network, processes_, options, emulator_options,
                         multicast_releases_.get_path());
   for (std::size_t group = 0; group < cores_.get_group_count(); ++group) {
-    workers_.emplace_back(network, context.auditor, context.output, context.has_backbone_thread)
-        .pin_thread(cores_, group);
+    workers_.emplace_back(network, context.auditor, context.output, context.has_backbone_thread);
+    // A crowd's bursts need all the cores (journal/real-site.md).
+    if (!emulator_options.has_real_gateways) workers_.back().pin_thread(cores_, group);
   }
 }
 

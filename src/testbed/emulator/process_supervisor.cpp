@@ -1,7 +1,9 @@
 #include "testbed/emulator/process_supervisor.hpp"
 
 #include <spawn.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <boost/asio/post.hpp>
@@ -37,16 +39,35 @@ pid_t spawn_process(const ProcessSpec& process, int socket) {
   close(socket);
   if (error != 0)
     throw std::system_error(error, std::generic_category(), "cannot start " + program);
-  // A batch process does not preempt the SocketWorker that wakes it.
-  const sched_param parameters{};
-  sched_setscheduler(process_id, SCHED_BATCH, &parameters);
   return process_id;
+}
+
+/// The argument of sched_setattr(2), which glibc 2.36 does not declare.
+struct SchedulingAttributes {
+  std::uint32_t size = sizeof(SchedulingAttributes);
+  std::uint32_t policy = SCHED_OTHER;
+  std::uint64_t flags = 0;
+  std::int32_t nice = 0;
+  std::uint32_t priority = 0;
+  std::uint64_t time_slice_ns = 0;  ///< Linux uses it from 6.12 on.
+  std::uint64_t deadline_ns = 0;
+  std::uint64_t period_ns = 0;
+};
+
+SchedulingAttributes select_scheduling(const ProcessSpec& process, bool is_pinned) {
+  const int own_nice = getpriority(PRIO_PROCESS, 0);
+  // A batch process does not preempt the SocketWorker that wakes it.
+  if (is_pinned) return {.policy = SCHED_BATCH, .nice = own_nice};
+  // Every frame passes the emulator's threads. A crowd needs more CPU time than any daemon, but its
+  // sockets buffer what it has not read (journal/real-site.md).
+  if (!process.pages.empty()) return {.policy = SCHED_BATCH, .nice = own_nice + 8};
+  return {.nice = own_nice + 10, .time_slice_ns = 500'000};
 }
 
 }  // namespace
 
 ProcessSupervisor::ProcessSupervisor(const std::vector<ProcessSpec>& processes,
-                                     const CoreGroups& cores, SharedDaemonOutput& output)
+                                     const CoreGroups* cores, SharedDaemonOutput& output)
     : processes_(processes), cores_(cores), output_(output), process_ids_(processes_.size()) {}
 
 ProcessSupervisor::~ProcessSupervisor() {
@@ -62,8 +83,10 @@ int ProcessSupervisor::start_process(ProcessIndex index) {
   }
   post_request([this, index, sockets] {
     wait_for_exit(index);
-    cores_.pin_thread(cores_.get_group(index));
+    if (cores_ != nullptr) cores_->pin_thread(cores_->get_group(index));
     process_ids_[index] = spawn_process(processes_[index], sockets[1]);
+    SchedulingAttributes attributes = select_scheduling(processes_[index], cores_ != nullptr);
+    syscall(SYS_sched_setattr, process_ids_[index], &attributes, 0);
     write_text_file(processes_[index].get_file(".pid"), fmt::format("{}\n", process_ids_[index]));
   });
   return sockets[0];

@@ -11,8 +11,9 @@ namespace ridgecast::testbed {
 /// delay the radio. Destruction kills every process and waits for it.
 class ProcessSupervisor {
  public:
-  /// `processes` outlives this object. Errors go to `output`.
-  ProcessSupervisor(const std::vector<ProcessSpec>& processes, const CoreGroups& cores,
+  /// `processes` outlives this object. Errors go to `output`. With `cores`, each process stays in
+  /// its group; without, all share the cores by priority.
+  ProcessSupervisor(const std::vector<ProcessSpec>& processes, const CoreGroups* cores,
                     SharedDaemonOutput& output);
   ~ProcessSupervisor();
 
@@ -27,7 +28,7 @@ class ProcessSupervisor {
   void wait_for_exit(ProcessIndex index);
 
   const std::vector<ProcessSpec>& processes_;
-  const CoreGroups& cores_;
+  const CoreGroups* cores_;
   SharedDaemonOutput& output_;
   std::vector<pid_t> process_ids_;  ///< 0 once a process has been waited for.
   boost::asio::thread_pool thread_{1};
