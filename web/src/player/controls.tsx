@@ -35,6 +35,27 @@ function PositionLabel({ session, status, dragPosition }: Playback & { dragPosit
   );
 }
 
+/** Screen readers pronounce "1:20" as a time of day. */
+function formatSpokenDuration(seconds: number): string {
+  const total = Math.max(0, Math.round(seconds));
+  const counts = {
+    hour: Math.floor(total / 3600),
+    minute: Math.floor(total / 60) % 60,
+    second: total % 60,
+  };
+  const parts = Object.entries(counts).filter(([, count]) => count > 0);
+  return (
+    parts.map(([unit, count]) => `${count} ${unit}${count > 1 ? "s" : ""}`).join(" ") || "0 seconds"
+  );
+}
+
+function describePosition({ stream, position, endPosition, isFollowingLive }: Playback["status"]) {
+  if (isFollowingLive) return "Live";
+  return stream && isLive(stream)
+    ? `${formatSpokenDuration(endPosition - position)} behind live`
+    : `${formatSpokenDuration(position)} of ${formatSpokenDuration(endPosition)}`;
+}
+
 export function Controls(props: Playback & { onToggleFullscreen: () => void }) {
   const { session, status } = props;
   const [dragPosition, setDragPosition] = useState<number>();
@@ -44,6 +65,7 @@ export function Controls(props: Playback & { onToggleFullscreen: () => void }) {
       <SeekBar
         position={dragPosition ?? (status.isFollowingLive ? status.endPosition : status.position)}
         endPosition={status.endPosition}
+        valueText={describePosition(status)}
         onDrag={setDragPosition}
         onSeek={(position) => session.seekTo(position)}
       />

@@ -25,9 +25,17 @@ function Caption({ status, name }: Playback & { name: string }) {
     status.stream ??
     catalog?.stages.streams.concat(catalog.replays.streams).find((entry) => entry.name === name);
   const { isBatterySaverOn } = useObservable(settings);
+  const title = stream && formatTitle(stream);
+  // The page's title is the festival's name.
+  useEffect(() => {
+    const { mediaSession } = navigator;
+    if (!mediaSession || !title) return;
+    mediaSession.metadata = new MediaMetadata({ title, artist: document.title });
+    return () => (mediaSession.metadata = null);
+  }, [title, document.title]);
   return (
     <>
-      <h1>{stream && formatTitle(stream)}</h1>
+      <h1>{title}</h1>
       <button
         class="button"
         aria-pressed={isBatterySaverOn}

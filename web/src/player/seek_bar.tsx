@@ -1,6 +1,8 @@
 interface SeekBarProps {
   position: number;
   endPosition: number;
+  /** What a screen reader says in place of the number. */
+  valueText: string;
   /** Reports the position under the pointer, and undefined when the drag has ended. */
   onDrag: (position: number | undefined) => void;
   onSeek: (position: number) => void;
@@ -10,7 +12,7 @@ interface SeekBarProps {
  * The range input serves keyboards and screen readers. Its parent handles pointers, because a range
  * input seeks when a scroll starts on it, and reports no end of a drag that left its value as it was.
  */
-export function SeekBar({ position, endPosition, onDrag, onSeek }: SeekBarProps) {
+export function SeekBar({ position, endPosition, valueText, onDrag, onSeek }: SeekBarProps) {
   const getPointerPosition = (event: { clientX: number; currentTarget: Element }) => {
     const { left, width } = event.currentTarget.getBoundingClientRect();
     return endPosition * Math.max(0, Math.min((event.clientX - left) / width, 1));
@@ -37,6 +39,7 @@ export function SeekBar({ position, endPosition, onDrag, onSeek }: SeekBarProps)
         class="seek-bar"
         type="range"
         aria-label="Position"
+        aria-valuetext={valueText}
         step="any"
         max={endPosition}
         value={position}
