@@ -106,9 +106,13 @@ double Cell::compute_reserve(Standing standing) {
 }
 
 double Cell::compute_refill_reserve(Standing standing) {
-  if (!has_low_slack() ||
-      (standing == Standing::starting && get_load().get_min_potential() <= kTuning.overfull_load))
-    return 0;
+  if (!has_low_slack()) return 0;
+  if (standing == Standing::starting) {
+    // A crowd that fits only if it is thinned leaves no airtime for a fast wave of starts.
+    const CellLoad load = get_load();
+    const double demand = std::clamp(forecast_demand(), load.get_min_potential(), load.potential);
+    if (demand <= kTuning.overfull_load) return 0;
+  }
   // `slack_` does not yet include the second segments of a wave of arrivals.
   const bool is_slack_stale =
       !is_backlogged_ ||
@@ -152,8 +156,13 @@ bool Cell::should_thin(const Client& client) const {
 }
 
 void Cell::update_thinning() {
-  thinning_start_ =
-      find_thinning_start(viewers_, environment_.now(), std::bind_front(&Cell::compute_load, this));
+  const TimePoint now = environment_.now();
+  // In a wave of starts, whole base layers for the first viewers would make the last ones late.
+  const double starting_count = std::min(
+      starts_.get_count(now), static_cast<double>(viewers_.sum_viewers(now).waiting_count));
+  thinning_start_ = find_thinning_start(viewers_, now, [&](double byte_rate) {
+    return compute_load(byte_rate + starting_count * kTuning.expected_byte_rate);
+  });
 }
 
 bool Cell::admit_node(double airtime) {
