@@ -40,3 +40,5 @@ One pole and 150 browsers that arrive in 20 s. Cells are sessions that play / th
 - The fourth row looked best on three seeds, and stalled 68 sessions on seeds 4 and 5. It ended sessions only when timers or the response queue were late, and late fetches show in neither.
 - The last column still collapses on two seeds of five. That pole is also the only custodian of eight cameras, and nothing sheds custody. That is my reading; it was not isolated.
 - The model's costs were guessed from a profile and then compared: 5.7% where the real pole used 4.7% when short, and 10.5% where it used 16.6% with a whole core. A loop that is behind works in larger batches.
+
+**Thinning** came after these figures. Admission then counted thinned rates and the controller full ones, so its floor of 90% rose with each viewer: all 150 played and 21 to 35 stalled. Both now count thinned rates.

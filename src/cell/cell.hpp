@@ -89,9 +89,10 @@ class Cell {
   Face& get_face() { return face_; }
   CellLoad get_load();
   std::size_t count_browsers() const;
-  /// Returns the bytes a second of the admitted browsers' base layers.
+  /// Returns the bytes a second of the admitted browsers' thinned base layers, as admission counts
+  /// them.
   double sum_browser_byte_rates() const {
-    return viewers_.sum_viewers(environment_.now()).byte_rate;
+    return viewers_.sum_viewers(environment_.now()).min_byte_rate;
   }
 
  private:
