@@ -9,10 +9,16 @@ namespace {
 struct ExportOptions : DownloadOptions {
   bool is_whole_site = false;
   bool is_by_set = false;
+  bool should_follow = false;
+  Duration follow_interval = 10min;
 };
 
 void run_export(const ExportOptions& options) {
   if (options.is_by_set) return export_sets(options);
+  if (options.should_follow) {
+    if (options.follow_interval < 1s) throw_invalid_input("--interval must be at least 1s");
+    return follow_site(options, options.follow_interval);
+  }
   if (options.is_whole_site) return archive_site(options);
   if (options.name.empty()) throw_invalid_input("NAME or --all is required");
   const ndn::Name name = get_or_throw(ndn::Name::parse_uri(options.name));
@@ -39,8 +45,16 @@ void add_export_command(CLI::App& app) {
   options.add_download_options(command);
   command.get_option("--output")->required();
   command.get_option("NAME")->required(false);
-  command.add_flag("--all", options.is_whole_site,
-                   "Save all video, or that under the prefix NAME, in the directory --output");
+  CLI::Option* all_flag =
+      command.add_flag("--all", options.is_whole_site,
+                       "Save all video, or that under the prefix NAME, in the directory --output");
+  CLI::Option* follow_flag =
+      command
+          .add_flag("--follow", options.should_follow, "Keep adding new video until interrupted")
+          ->needs(all_flag);
+  add_duration_option(command, "--interval", options.follow_interval,
+                      "Time from the start of one pass to the next (default: 10m)")
+      ->needs(follow_flag);
   command
       .add_flag("--sets", options.is_by_set,
                 "Save each past set of the line-up, or of the feed NAME, in the directory --output")

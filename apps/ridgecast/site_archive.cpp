@@ -1,5 +1,7 @@
 #include "site_archive.hpp"
 
+#include <thread>
+
 #include "archive_directory.hpp"
 #include "content/naming.hpp"
 #include "control/json.hpp"
@@ -124,9 +126,14 @@ std::optional<media::Selection> select_expired_spool(control::Client& client,
   return std::nullopt;
 }
 
-}  // namespace
+struct ArchiveResult {
+  Json json;
+  std::string text;
 
-void archive_site(const DownloadOptions& options) {
+  bool is_complete() const { return json.at("is_complete"); }
+};
+
+ArchiveResult run_archive_pass(const DownloadOptions& options) {
   control::Client client(options.socket_path);
   const ndn::Name prefix =
       get_or_throw(ndn::Name::parse_uri(options.name.empty() ? "/" : options.name));
@@ -181,13 +188,51 @@ void archive_site(const DownloadOptions& options) {
       files.begin(), files.end(), [](const Json& file) { return file.at("is_complete") == false; });
   const bool is_complete = incomplete_count == 0 && failures.empty() && !plan.coverage_error;
   if (plan.coverage_error) fmt::print(stderr, "warning: {}\n", *plan.coverage_error);
-  options.print_result(
+  return {
       {{"files", files},
        {"failures", failures},
        {"is_list_complete", !plan.coverage_error},
        {"is_complete", is_complete}},
       fmt::format("{} has {} video files, {} of them with gaps; {} versions were skipped.",
-                  options.video_path.string(), files.size(), incomplete_count, failures.size()));
+                  options.video_path.string(), files.size(), incomplete_count, failures.size())};
+}
+
+}  // namespace
+
+void archive_site(const DownloadOptions& options) {
+  const ArchiveResult result = run_archive_pass(options);
+  options.print_result(result.json, result.text);
+  if (!result.is_complete()) throw CLI::RuntimeError(kExitIncomplete);
+}
+
+void follow_site(const DownloadOptions& options, Duration interval) {
+  using Clock = std::chrono::steady_clock;
+  const auto is_stop_requested = catch_stop_signals();
+  // A wrong socket or a directory that is in use fails now. Later, the daemon may be restarting.
+  control::Client(options.socket_path).get_status();
+  if (exists(options.video_path)) ArchiveDirectory(options, std::nullopt).sync_files();
+  bool is_complete = false;
+  while (!is_stop_requested()) {
+    const Clock::time_point start_time = Clock::now();
+    is_complete = false;
+    try {
+      ArchiveResult result = run_archive_pass(options);
+      is_complete = result.is_complete();
+      const auto lag = std::chrono::ceil<std::chrono::seconds>(Clock::now() - start_time);
+      result.json["lag_s"] = lag.count();
+      options.print_result(result.json,
+                           fmt::format("{} It is {} s behind the site.", result.text, lag.count()));
+      std::fflush(stdout);
+    } catch (const std::runtime_error& error) {
+      const auto* failure = dynamic_cast<const Failure*>(&error);
+      if (failure && (failure->get_code() == ErrorCode::invalid_input ||
+                      failure->get_code() == ErrorCode::storage_failure))
+        throw;
+      fmt::print(stderr, "warning: this pass has failed: {}\n", error.what());
+    }
+    while (!is_stop_requested() && Clock::now() < start_time + interval)
+      std::this_thread::sleep_for(100ms);
+  }
   if (!is_complete) throw CLI::RuntimeError(kExitIncomplete);
 }
 

@@ -168,3 +168,25 @@ def test_export_all_is_incomplete_on_a_node_that_reaches_no_pole(site: Site) -> 
     result = publisher.run_json(*arguments, expected_status=3)
     assert [file["is_complete"] for file in result["files"]] == [True]
     assert (result["is_list_complete"], result["is_complete"]) == (False, False)
+
+
+def test_export_follow_adds_new_video_until_interrupted(site: Site) -> None:
+    publisher, pole, *_ = site.add_chain()
+    site.start()
+    video = create_pattern(site.directory / "input.mp4", size="64x64", duration=2)
+    archive = site.directory / "archive"
+    arguments = ["export", "--all", "--follow", "--interval", 1, "-o", archive, "--copy"]
+    output_path = site.directory / "output.txt"
+    with output_path.open("w") as output:
+        command = pole.start_command(*arguments, stdout=output)
+    for count in (1, 2):
+        publisher.run_command("publish", f"{CLIP}{count}", video)
+        report = f"has {count} video files, 0 of them with gaps; 0 versions were skipped. It is"
+        wait_until(lambda: report in output_path.read_text(), f"a pass with {count} files")
+    command.send_signal(signal.SIGINT)
+    assert command.wait(timeout=60) == 0
+    assert [count_video_frames(path) for path in archive.glob("*.mkv")] == [60, 60]
+    assert (
+        "--all"
+        in pole.run_command("export", CLIP, "--follow", "-o", archive, expected_status=2).stderr
+    )
