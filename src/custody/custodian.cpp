@@ -1,6 +1,8 @@
 #include "custody/custodian.hpp"
 
+#include "custody/advertiser.hpp"
 #include "custody/copy_verifier.hpp"
+#include "custody/distant_copy_placer.hpp"
 #include "custody/ledger_recovery.hpp"
 #include "custody/progress_reporter.hpp"
 #include "custody/receipt_sender.hpp"
@@ -24,9 +26,12 @@ constexpr std::size_t kMaxRevisionQueryCount = 256;
 
 class PoleCustodian final : public Custodian {
  public:
-  explicit PoleCustodian(const CustodyContext& context) : context_(context) {
+  PoleCustodian(const CustodyContext& context, std::uint64_t capacity_bytes)
+      : context_(context), capacity_bytes_(capacity_bytes) {
     context.datagrams.set_datagram_handler(DatagramPort::custodian,
                                            std::bind_front(&PoleCustodian::on_datagram, this));
+    context.datagrams.set_datagram_handler(
+        DatagramPort::distant_copy, std::bind_front(&PoleCustodian::on_distant_datagram, this));
     context.holders.set_held_layer_counter(
         std::bind_front(&PoleCustodian::count_held_layers, this));
     context.holders.set_holder_prefetcher(std::bind_front(&PoleCustodian::prefetch_segment, this));
@@ -39,6 +44,7 @@ class PoleCustodian final : public Custodian {
   void set_battery_low(bool is_low) override {
     receipts_.set_battery_low(is_low);
     replicator_.set_battery_low(is_low);
+    distant_copies_.set_battery_low(is_low);
   }
 
  private:
@@ -91,6 +97,21 @@ class PoleCustodian final : public Custodian {
       on_segment_offered(offerer, *offer, item);
     }
     if (offer->is_audit) receipts_.flush_receipt(offerer);
+  }
+
+  void on_distant_datagram(NodeId source, ByteSpan body) {
+    const auto route = context_.routes.find_route(source);
+    if (!route || !route->is_pole || scrubber_.is_disk_unreadable()) return;
+    if (const auto offer = decode_distant_offer(body)) distant_copies_.on_offer(source, *offer);
+    if (const auto reply = decode_distant_reply(body)) placer_.on_reply(source, *reply);
+  }
+
+  FetchClass classify_fetch(const Offerer& offerer, const Offer::Item& item) const {
+    if (offerer.is_custodian) return FetchClass::repair;
+    if (!item.is_handover) return FetchClass::import;
+    const auto stream = context_.directory.find_stream(item.key.stream);
+    return stream && (*stream)->kind == StreamKind::clip ? FetchClass::clip_handover
+                                                         : FetchClass::feed_handover;
   }
 
   void confirm_revision(NodeId publisher, const RevisionMessage& query) {
@@ -149,7 +170,7 @@ class PoleCustodian final : public Custodian {
          .held_layer_count = held_count,
          .holder = holders.front(),
          .fallback_holders = {holders.begin() + 1, holders.end()},
-         .is_repair = offerer.is_custodian,
+         .fetch_class = classify_fetch(offerer, item),
          .not_before = context_.environment.now() + item.fetch_delay,
          .on_stored = std::bind_front(&PoleCustodian::on_layers_stored, this, offerer, item,
                                       offer.receipt_delay),
@@ -164,6 +185,7 @@ class PoleCustodian final : public Custodian {
     const bool is_further_copy = offerer.is_custodian && !ledger_.find_obligation(key);
     Obligation& obligation = ledger_.add_obligation(key, stored_key);
     releaser_.forget_release(key);
+    distant_copies_.forget_copy(key);
     if (is_further_copy) {
       obligation.is_releasable = true;
       for (const NodeId pole : item.earlier_holders) obligation.add_earlier_holder(pole);
@@ -174,10 +196,12 @@ class PoleCustodian final : public Custodian {
     receipts_.queue_receipt(offerer,
                             std::max(min_receipt_delay, get_receipt_delay(item, layer_count)), key);
     progress_reporter_.schedule_review(stored_key.stream);
+    advertiser_.record_growth(stored_key.stream);
     start_grace_period(key);
   }
 
   void start_grace_period(SegmentKey key) {
+    advertiser_.schedule_review();
     newer_keys_.insert(key);
     if (!grace_timer_.is_running()) grace_timer_.start_after(kGracePeriod);
   }
@@ -212,12 +236,28 @@ class PoleCustodian final : public Custodian {
   }
 
   CustodyContext context_;
+  std::uint64_t capacity_bytes_;
   Ledger ledger_{context_, kCustodianLedgerPrefix};
-  FetchQueue fetch_queue_{context_};
+  FetchQueue fetch_queue_{context_, capacity_bytes_};
   ReceiptSender receipts_{context_, ledger_, fetch_queue_,
                           [this](SegmentKey key) { return releaser_.is_released(key); }};
   Replicator replicator_{context_, ledger_, /*is_custodian=*/true};
-  SurplusReleaser releaser_{context_, ledger_, replicator_, [this] { receipts_.advance_epoch(); }};
+  SurplusReleaser releaser_{context_, ledger_, replicator_, [this] {
+                              receipts_.advance_epoch();
+                              advertiser_.schedule_review();
+                            }};
+  HolderMap holder_map_{context_};
+  DistantCopyHolder distant_copies_{
+      context_,
+      capacity_bytes_,
+      ledger_,
+      releaser_,
+      fetch_queue_,
+      holder_map_,
+      {.on_stored = [this](StreamId stream) { advertiser_.record_growth(stream); },
+       .on_promoted = std::bind_front(&PoleCustodian::start_grace_period, this)}};
+  DistantCopyPlacer placer_{context_, ledger_, replicator_, holder_map_};
+  Advertiser advertiser_{context_, ledger_, distant_copies_, holder_map_};
   CopyVerifier verifier_{context_, ledger_, receipts_};
   Scrubber scrubber_{context_, ledger_, fetch_queue_, [this] { receipts_.advance_epoch(); }};
   ProgressReporter progress_reporter_{context_};
@@ -227,15 +267,16 @@ class PoleCustodian final : public Custodian {
   std::set<SegmentKey> newer_keys_;
   std::set<SegmentKey> older_keys_;
   Timer grace_timer_{context_.environment.scheduler, [this] { end_grace_period(); }};
-  LedgerRecovery recovery_{context_, ledger_, releaser_,
+  LedgerRecovery recovery_{context_, ledger_, releaser_, distant_copies_,
                            std::bind_front(&PoleCustodian::start_grace_period, this)};
 };
 
 }  // namespace
 }  // namespace custody
 
-std::unique_ptr<Custodian> create_custodian(const CustodyContext& context) {
-  return std::make_unique<custody::PoleCustodian>(context);
+std::unique_ptr<Custodian> create_custodian(const CustodyContext& context,
+                                            std::uint64_t capacity_bytes) {
+  return std::make_unique<custody::PoleCustodian>(context, capacity_bytes);
 }
 
 }  // namespace ridgecast

@@ -13,6 +13,8 @@ class Custodian {
   virtual void set_battery_low(bool is_low) = 0;
 };
 
-std::unique_ptr<Custodian> create_custodian(const CustodyContext& context);
+/// `capacity_bytes` is that of the context's store.
+std::unique_ptr<Custodian> create_custodian(const CustodyContext& context,
+                                            std::uint64_t capacity_bytes);
 
 }  // namespace ridgecast

@@ -6,6 +6,7 @@ namespace ridgecast::custody {
 
 LedgerRecovery::LedgerRecovery(const CustodyContext& context, Ledger& ledger,
                                const SurplusReleaser& releaser,
+                               const DistantCopyHolder& distant_copies,
                                std::function<void(SegmentKey)> on_recovered)
     : context_(context),
       ledger_(ledger),
@@ -14,7 +15,10 @@ LedgerRecovery::LedgerRecovery(const CustodyContext& context, Ledger& ledger,
       stored_keys_(context.store.list_segments()),
       timer_(context.environment.scheduler, [this] { recover_changed_streams(); }) {
   // An entry that remains does not show that the segment had no other.
-  if (!ledger.has_lost_entries()) erase_pinned_keys();
+  if (!ledger.has_lost_entries()) {
+    erase_pinned_keys();
+    std::erase_if(stored_keys_, [&](SegmentKey key) { return distant_copies.has_copy(key); });
+  }
   if (stored_keys_.empty()) return;
   for_each_version(context.directory, [&](StreamId id, const VersionHistory& version) {
     if (get_stream_range(stored_keys_, version.ancestors.empty() ? id : version.ancestors.front()))

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "custody/surplus_releaser.hpp"
+#include "custody/distant_copy_holder.hpp"
 
 namespace ridgecast::custody {
 
@@ -11,6 +11,7 @@ class LedgerRecovery {
  public:
   /// `on_recovered` runs for each rebuilt obligation.
   LedgerRecovery(const CustodyContext& context, Ledger& ledger, const SurplusReleaser& releaser,
+                 const DistantCopyHolder& distant_copies,
                  std::function<void(SegmentKey)> on_recovered);
 
  private:

@@ -7,10 +7,10 @@
 namespace ridgecast::custody {
 namespace {
 
-/// "RCO5" and "RCR4". They also separate a receipt's signature from all others made by a pole's
+/// "RCO6" and "RCR5". They also separate a receipt's signature from all others made by a pole's
 /// key.
-constexpr std::uint32_t kOfferTag = 0x52434f35;
-constexpr std::uint32_t kReceiptTag = 0x52435234;
+constexpr std::uint32_t kOfferTag = 0x52434f36;
+constexpr std::uint32_t kReceiptTag = 0x52435235;
 
 // An item's first byte has its layer count, and a flag for each field that the previous item does
 // not imply. Consecutive segments therefore take one byte each.
@@ -22,8 +22,9 @@ constexpr unsigned kStreamFlag = 0x20;
 constexpr unsigned kSegmentFlag = 0x40;
 constexpr unsigned kCustodiansFlag = 0x80;
 
-/// One byte has the counts of both lists of poles, and this flag between them.
+/// One byte has the counts of both lists of poles, and one of these flags above each.
 constexpr unsigned kSelectedFlag = 0x08;
+constexpr unsigned kHandoverFlag = 0x80;
 constexpr unsigned kPoleCountBits = 4;
 
 constexpr std::size_t kMaxItemCount = 255;
@@ -64,16 +65,17 @@ unsigned read_common_fields(ByteReader& reader, Item& item) {
 void write_item(ByteWriter<>& writer, const Offer::Item& item, const Offer::Item& previous) {
   const bool has_custodians = item.other_custodians != previous.other_custodians ||
                               item.earlier_holders != previous.earlier_holders ||
-                              item.is_selected != previous.is_selected;
+                              item.is_selected != previous.is_selected ||
+                              item.is_handover != previous.is_handover;
   const bool has_delay = item.fetch_delay > 0s;
   write_common_fields(writer, item, previous.key,
                       (has_custodians ? kCustodiansFlag : 0) | (has_delay ? kDelayFlag : 0) |
                           (item.is_essential ? kEssentialFlag : 0));
   if (has_delay) writer.write_integer(item.fetch_delay.count());
   if (!has_custodians) return;
-  writer.write_integer<std::uint8_t>(item.earlier_holders.size() << kPoleCountBits |
-                                     (item.is_selected ? kSelectedFlag : 0) |
-                                     item.other_custodians.size());
+  writer.write_integer<std::uint8_t>(
+      item.earlier_holders.size() << kPoleCountBits | (item.is_selected ? kSelectedFlag : 0) |
+      (item.is_handover ? kHandoverFlag : 0) | item.other_custodians.size());
   for (const NodeId pole : item.other_custodians) writer.write_integer(pole);
   for (const NodeId pole : item.earlier_holders) writer.write_integer(pole);
 }
@@ -92,7 +94,8 @@ void read_item(ByteReader& reader, Offer::Item& item) {
   const auto counts = reader.read_integer<std::uint8_t>();
   read_poles(reader, counts % kSelectedFlag, item.other_custodians);
   item.is_selected = counts & kSelectedFlag;
-  read_poles(reader, counts >> kPoleCountBits, item.earlier_holders);
+  item.is_handover = counts & kHandoverFlag;
+  read_poles(reader, counts % kHandoverFlag >> kPoleCountBits, item.earlier_holders);
 }
 
 void write_item(ByteWriter<>& writer, const Receipt::Item& item, const Receipt::Item& previous) {
@@ -199,6 +202,7 @@ Bytes sign_receipt(const Receipt& receipt, const Identity& pole) {
   writer.write_integer<std::uint8_t>(receipt.is_refusing);
   writer.write_integer<std::uint8_t>(receipt.is_battery_low);
   writer.write_integer(receipt.epoch);
+  writer.write_integer(receipt.sync_time.count());
   write_items(writer, receipt.items);
   const Buffer certificate = receipt.omits_certificate ? Buffer() : pole.certificate->packet;
   writer.write_var_number(certificate.size());
@@ -213,6 +217,7 @@ std::optional<Receipt> verify_receipt(ByteSpan body, NodeId signer, TrustStore& 
   Receipt receipt{reader.read_integer<std::uint64_t>(), reader.read_integer<std::uint32_t>(),
                   read_flag(reader), read_flag(reader)};
   receipt.epoch = reader.read_integer<std::uint32_t>();
+  receipt.sync_time = SyncTime(reader.read_integer<std::uint8_t>());
   read_items(reader, receipt.items);
   const ByteSpan certificate_packet = reader.read_bytes(reader.read_var_number());
   receipt.omits_certificate = certificate_packet.empty();

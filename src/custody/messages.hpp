@@ -6,6 +6,7 @@
 namespace ridgecast::custody {
 
 using Milliseconds = std::chrono::duration<std::uint16_t, std::milli>;
+using SyncTime = std::chrono::duration<std::uint8_t, std::ratio<1, 4>>;
 
 /// Asks a pole to take custody of segments and to report what it holds of them. An offer of no
 /// segments is a liveness probe.
@@ -22,6 +23,8 @@ struct Offer {
     /// See Obligation::earlier_holders and Copy::is_selected.
     std::vector<NodeId> earlier_holders;
     bool is_selected = false;
+    /// A publisher hands over a feed, or a clip that it has just published and is no import.
+    bool is_handover = false;
   };
 
   std::uint64_t nonce = 0;
@@ -59,6 +62,8 @@ struct Receipt {
   bool omits_certificate = false;
   /// Changes whenever the pole may have lost a copy: at each start, and when it finds damage.
   std::uint32_t epoch = 0;
+  /// How long recent receipts have waited for the pole's disk, at the most.
+  SyncTime sync_time{};
 };
 
 /// Each returns copies of its argument, at least one, that divide its items so as to fit datagrams.

@@ -3,7 +3,6 @@
 namespace ridgecast::custody {
 namespace {
 
-constexpr std::size_t kWindowSegmentCount = 16;
 /// Shorter than the time after which a pole that acknowledges nothing new is replaced.
 constexpr Duration kSegmentStallTimeout = 20s;
 
@@ -40,9 +39,10 @@ StreamId OfferQueue::get_next_stream(StreamId stream) const {
   return (next == entries_.end() ? entries_.begin() : next)->first.stream;
 }
 
-void OfferQueue::add_window_keys(StreamId stream, std::set<SegmentKey>& window) const {
+void OfferQueue::add_window_keys(StreamId stream, std::size_t max_count,
+                                 std::set<SegmentKey>& window) const {
   auto next = positions_.lower_bound({stream, 0, 0});
-  for (std::size_t count = 0; count < kWindowSegmentCount; ++count, ++next) {
+  for (std::size_t count = 0; count < max_count; ++count, ++next) {
     if (next == positions_.end() || std::get<StreamId>(*next) != stream) break;
     window.insert({stream, ~std::get<2>(*next)});
   }

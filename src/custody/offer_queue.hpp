@@ -26,8 +26,8 @@ class OfferQueue {
 
   /// Returns the stream that cyclically follows `stream`. The queue must not be empty.
   StreamId get_next_stream(StreamId stream) const;
-  /// Adds the first keys of `stream` to `window`.
-  void add_window_keys(StreamId stream, std::set<SegmentKey>& window) const;
+  /// Adds the first `max_count` keys of `stream` to `window`.
+  void add_window_keys(StreamId stream, std::size_t max_count, std::set<SegmentKey>& window) const;
   /// Returns true if more than `count` keys of `stream` have never been deferred.
   bool has_backlog(StreamId stream, std::size_t count) const;
 

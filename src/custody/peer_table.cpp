@@ -8,6 +8,9 @@ constexpr std::size_t kMaxPeerCount = 4096;
 constexpr Duration kSilenceTimeout = 2500ms;
 /// A busy, slow route loses several exchanges in a row. A dead pole loses its route sooner.
 constexpr unsigned kSilentIntervalCount = 6;
+/// A checkpoint of a pole's database delays its receipts by about this many further syncs.
+constexpr unsigned kStallSyncCount = 5;
+constexpr Duration kMaxDiskDelay = 10s;
 constexpr unsigned kSilentOfferCount = 3;
 constexpr Duration kSilenceBackoff = 10s;
 /// After this long without a receipt, a publisher's status no longer counts its copies. It outlasts
@@ -31,7 +34,7 @@ constexpr Duration kIdleTimeout = 10s;
 
 /// Offers to one pole are as far apart as the airtime of this many full frames on its route.
 constexpr unsigned kIntervalFrameCount = 1000;
-/// Nobody waits for custodians to confirm each other's copies.
+/// A custodian's offers are larger, and no publisher waits for them.
 constexpr unsigned kCustodianIntervalFactor = 4;
 /// After more than kSilentOfferCount unproductive offers, the interval doubles with each.
 constexpr Duration kMinBackoffInterval = 500ms;
@@ -53,9 +56,10 @@ bool PeerTable::is_offer_due(NodeId pole) const {
 Duration PeerTable::get_offer_interval(NodeId pole, Duration min_interval) const {
   const std::optional<RouteInfo> route = context_.routes.find_route(pole);
   if (!route) return 0s;
-  const Duration interval =
-      std::max<Duration>(min_interval, 1us * route->cost * kIntervalFrameCount);
-  return std::min(interval, kMaxOfferInterval) * (is_custodian_ ? kCustodianIntervalFactor : 1);
+  const Duration route_interval =
+      std::min<Duration>(1us * route->cost * kIntervalFrameCount, kMaxOfferInterval);
+  return std::max(std::min(min_interval, kMaxOfferInterval),
+                  route_interval * (is_custodian_ ? kCustodianIntervalFactor : 1));
 }
 
 void PeerTable::record_offer(NodeId pole, bool is_transfer, Duration interval) {
@@ -89,7 +93,8 @@ void PeerTable::record_unanswered_offer(Peer& peer, Duration interval) {
   const TimePoint now = context_.environment.now();
   if (peer.unanswered_count++ == 0) peer.first_unanswered_at = now;
   const Duration silence = now - peer.first_unanswered_at;
-  if (silence >
+  const Duration disk_delay = std::min(kStallSyncCount * peer.sync_time, kMaxDiskDelay);
+  if (silence - disk_delay >
           std::max(kSilenceTimeout, kSilentIntervalCount * std::min(interval, kMaxOfferInterval)) &&
       peer.unanswered_count > kSilentOfferCount) {
     peer.silent_until = now + kSilenceBackoff;
@@ -111,6 +116,7 @@ void PeerTable::record_receipt(NodeId pole, const Receipt& receipt) {
                            peer.is_battery_low != receipt.is_battery_low;
   has_holder_changed_ |= peer.is_holder && (peer.is_unresponsive || peer.epoch != receipt.epoch);
   peer.epoch = receipt.epoch;
+  peer.sync_time = receipt.sync_time;
   peer.is_unresponsive = false;
   peer.disk_id = receipt.disk_id;
   peer.is_battery_low = receipt.is_battery_low;

@@ -79,6 +79,7 @@ class PeerTable {
     /// Offers since the pole last acknowledged a further layer or answered a probe.
     unsigned unproductive_count = 0;
     Duration offer_interval{};
+    Duration sync_time{};
     TimePoint next_offer_at = TimePoint::min();
     TimePoint first_unanswered_at;
     TimePoint last_receipt_at = TimePoint::min();

@@ -116,11 +116,13 @@ void ReceiptSender::send_receipt(const Offerer& offerer, const std::set<SegmentK
     ledger_.mark_changed(key);
   }
   ledger_.commit_changes(std::bind_front(&ReceiptSender::on_ledger_committed, this, offerer,
-                                         make_receipt(offerer, keys)));
+                                         make_receipt(offerer, keys), context_.environment.now()));
 }
 
 void ReceiptSender::on_ledger_committed(const Offerer& offerer, Receipt receipt,
-                                        const Result<>& result) const {
+                                        TimePoint started_at, const Result<>& result) {
+  sync_time_ = std::max(sync_time_ - sync_time_ / 32, context_.environment.now() - started_at);
+  receipt.sync_time = std::chrono::floor<SyncTime>(std::min<Duration>(sync_time_, SyncTime::max()));
   if (!result) {
     // Omitting an item would leave a lost copy counted.
     for (Receipt::Item& item : receipt.items) {

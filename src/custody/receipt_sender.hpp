@@ -50,7 +50,8 @@ class ReceiptSender {
   Receipt make_receipt(const Offerer& offerer, const std::set<SegmentKey>& keys) const;
   void send_due_receipts();
   void send_receipt(const Offerer& offerer, const std::set<SegmentKey>& keys);
-  void on_ledger_committed(const Offerer& offerer, Receipt receipt, const Result<>& result) const;
+  void on_ledger_committed(const Offerer& offerer, Receipt receipt, TimePoint started_at,
+                           const Result<>& result);
 
   const CustodyContext& context_;
   Ledger& ledger_;
@@ -58,6 +59,8 @@ class ReceiptSender {
   std::function<bool(SegmentKey)> is_released_;
   std::uint32_t disk_id_;
   std::uint32_t epoch_;
+  /// A decaying maximum; see Receipt::sync_time.
+  Duration sync_time_{};
   bool is_battery_low_ = false;
   std::map<Offerer, Batch> queue_;
   Timer timer_;

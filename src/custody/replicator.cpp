@@ -15,6 +15,14 @@ constexpr Duration kFirstOfferDelay = 10ms;
 /// backlog of enhancement layers therefore follows its progress, not its size.
 constexpr Duration kBaseReofferDelay = 1s;
 constexpr Duration kEnhancementReofferDelay = 8s;
+/// The segments of one stream that are on offer at a time. A custodian's window keeps a pole busy
+/// until the next offer; see kIntervalPerItem.
+constexpr std::size_t kPublisherWindowSize = 16;
+constexpr std::size_t kCustodianWindowSize = 128;
+/// A clip is handed over ahead of other traffic for this long, unless its publisher has published
+/// more segments of clips in that time, which is an import.
+constexpr Duration kNewClipLifetime = 20s;
+constexpr std::size_t kMaxNewClipSegmentCount = 128;
 /// A longer backlog means a full channel. The feed's segments then share offers and receipts.
 constexpr std::size_t kMaxFeedBacklogCount = 8;
 /// A pole takes at least this long to store a segment, so an earlier offer would only queue.
@@ -71,8 +79,9 @@ void Replicator::review_obligation(SegmentKey key) {
     return peers_.count_valid_layers(*obligation, copy) > 0;
   };
   unsettled_keys_.set_queued(key, needs_offers);
+  // Base layers are not paced, so a repair that sent all of them first would delay hand-overs.
   unsettled_base_keys_.set_queued(
-      key, needs_offers && !is_enough(*obligation, obligation->copies, has_base));
+      key, needs_offers && !is_custodian_ && !is_enough(*obligation, obligation->copies, has_base));
   if (is_new && count_available_layers(key, *obligation) == 0) defer_key(key);
   if (needs_offers && !offer_timer_.is_running()) offer_timer_.start_after(kFirstOfferDelay);
 }
@@ -111,6 +120,18 @@ void Replicator::discard_receipts(SegmentKey key) {
 
 void Replicator::record_live_edge(SegmentKey key) {
   live_edges_[key.stream] = {key.segment, context_.environment.now()};
+}
+
+void Replicator::record_new_clip(StreamId stream, SegmentNumber segment_count) {
+  remove_expired_entries();
+  if (new_clips_.try_emplace(stream, NewClip{segment_count, context_.environment.now()}).second)
+    new_clip_segment_count_ += segment_count;
+}
+
+bool Replicator::is_handover(const Stream& stream) const {
+  return !is_custodian_ && !stream.cut &&
+         (stream.kind == StreamKind::live ||
+          (new_clips_.contains(stream.id) && new_clip_segment_count_ <= kMaxNewClipSegmentCount));
 }
 
 void Replicator::review_all_obligations() {
@@ -275,6 +296,11 @@ void Replicator::remove_expired_entries() {
   std::erase_if(live_edges_, [&](const auto& item) {
     return item.second.published_at + kSegmentDuration < now;
   });
+  std::erase_if(new_clips_, [&](const auto& item) {
+    if (now < item.second.published_at + kNewClipLifetime) return false;
+    new_clip_segment_count_ -= item.second.segment_count;
+    return true;
+  });
 }
 
 void Replicator::rotate_streams(const OfferQueue& keys, StreamId& last_stream,
@@ -290,8 +316,9 @@ void Replicator::rotate_streams(const OfferQueue& keys, StreamId& last_stream,
 
 void Replicator::collect_due_items(StreamId stream, ItemsByPole& items) {
   std::set<SegmentKey> window;
-  unsettled_base_keys_.add_window_keys(stream, window);
-  unsettled_keys_.add_window_keys(stream, window);
+  unsettled_base_keys_.add_window_keys(stream, kPublisherWindowSize, window);
+  unsettled_keys_.add_window_keys(
+      stream, is_custodian_ ? kCustodianWindowSize : kPublisherWindowSize, window);
   for (const SegmentKey key : window) {
     Obligation* obligation = ledger_.find_obligation(key);
     if (!obligation || is_settled(*obligation)) {
@@ -304,12 +331,13 @@ void Replicator::collect_due_items(StreamId stream, ItemsByPole& items) {
     // Poles fetch nothing from a publisher beyond the end of a feed, but they say what they hold.
     const unsigned layer_count =
         (*record)->can_have_segment(key.segment) ? count_available_layers(key, *obligation) : 0;
-    if (!collect_due_copies(key, *obligation, layer_count, items)) defer_key(key);
+    if (!collect_due_copies(key, *obligation, layer_count, is_handover(**record), items))
+      defer_key(key);
   }
 }
 
 bool Replicator::collect_due_copies(SegmentKey key, Obligation& obligation, unsigned layer_count,
-                                    ItemsByPole& items) {
+                                    bool is_handover, ItemsByPole& items) {
   const TimePoint now = context_.environment.now();
   const std::span<const Copy> assigned = assign_poles(obligation);
   // With no pole in reach, no other segment could progress either.
@@ -328,7 +356,8 @@ bool Replicator::collect_due_copies(SegmentKey key, Obligation& obligation, unsi
          .other_custodians = list_other_poles(obligation, copy.pole),
          .is_essential = is_copy_essential(obligation),
          .earlier_holders = {obligation.earlier_holders.begin(), obligation.earlier_holders.end()},
-         .is_selected = copy.is_selected});
+         .is_selected = copy.is_selected,
+         .is_handover = is_handover});
     unsettled_keys_.record_offer(key, now);
     unsettled_base_keys_.record_offer(key, now);
   }
@@ -406,18 +435,21 @@ void Replicator::add_upcoming_items(NodeId pole, Duration period, std::vector<Of
     SegmentNumber segment = edge.segment;
     for (Duration delay = edge.published_at + kSegmentDuration - now; delay < period;
          delay += kSegmentDuration) {
-      items.push_back({{stream, ++segment},
-                       obligation->layer_count,
-                       list_other_poles(*obligation, pole),
-                       std::chrono::ceil<Milliseconds>(delay),
-                       /*is_essential=*/true});
+      items.push_back({.key = {stream, ++segment},
+                       .layer_count = obligation->layer_count,
+                       .other_custodians = list_other_poles(*obligation, pole),
+                       .fetch_delay = std::chrono::ceil<Milliseconds>(delay),
+                       .is_essential = true,
+                       .is_handover = true});
     }
   }
 }
 
 Duration Replicator::get_min_offer_interval(std::span<const Offer::Item> items) const {
-  const bool is_channel_full = std::ranges::any_of(
-      items, [&](const Offer::Item& item) { return is_backlogged_feed(item.key.stream); });
+  const bool is_channel_full =
+      !is_custodian_ && std::ranges::any_of(items, [&](const Offer::Item& item) {
+        return is_backlogged_feed(item.key.stream);
+      });
   return is_channel_full ? kMaxOfferInterval : kIntervalPerItem * std::ssize(items);
 }
 

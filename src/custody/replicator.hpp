@@ -18,6 +18,8 @@ class Replicator {
   void review_obligation(SegmentKey key);
   /// Records that a running feed has just published `key`, which predicts its next segments.
   void record_live_edge(SegmentKey key);
+  /// Records that this publisher has just published a clip of `segment_count` segments.
+  void record_new_clip(StreamId stream, SegmentNumber segment_count);
   /// Forgets the receipts for `key`, so that poles must acknowledge it again.
   void discard_receipts(SegmentKey key);
   /// Verifies and applies a receipt for this object's offers. One with another nonce is invalid
@@ -66,7 +68,13 @@ class Replicator {
     SegmentNumber segment = 0;
     TimePoint published_at;
   };
+  struct NewClip {
+    SegmentNumber segment_count = 0;
+    TimePoint published_at;
+  };
 
+  /// See Offer::Item::is_handover.
+  bool is_handover(const Stream& stream) const;
   /// See Offer::Item::is_essential. A publisher's copies always are.
   bool is_copy_essential(const Obligation& obligation) const;
   /// Returns true if this node, and the poles of the `copies` that `should_count` selects, would be
@@ -97,7 +105,7 @@ class Replicator {
   void collect_due_items(StreamId stream, ItemsByPole& items);
   /// Returns false if the assigned poles already have the `layer_count` layers on offer.
   bool collect_due_copies(SegmentKey key, Obligation& obligation, unsigned layer_count,
-                          ItemsByPole& items);
+                          bool is_handover, ItemsByPole& items);
   std::vector<NodeId> list_other_poles(const Obligation& obligation, NodeId receiver) const;
   /// Notes the present holders, before one is replaced.
   void record_earlier_holders(Obligation& obligation) const;
@@ -129,6 +137,9 @@ class Replicator {
   std::map<std::pair<NodeId, SegmentKey>, TimePoint> reoffer_times_;
   /// Holds the feeds that have published within one segment duration.
   std::map<StreamId, LiveEdge> live_edges_;
+  /// The clips of the last few seconds, and the sum of their segments.
+  std::map<StreamId, NewClip> new_clips_;
+  std::size_t new_clip_segment_count_ = 0;
   StreamId last_base_stream_{};
   StreamId last_stream_{};
   Timer offer_timer_;

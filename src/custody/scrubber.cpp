@@ -117,7 +117,7 @@ bool Scrubber::request_repair(SegmentKey key) {
       .key = key,
       .layer_count = obligation->layer_count,
       .held_layer_count = context_.store.get_layer_count(obligation->stored_key),
-      .is_repair = true,
+      .fetch_class = FetchClass::repair,
       .on_stored = [](SegmentKey, unsigned) {}};
   if (request.held_layer_count >= request.layer_count) return false;
   if (const auto& copies = obligation->copies; !copies.empty()) {

@@ -160,7 +160,7 @@ bool SurplusReleaser::try_release_copy(SegmentKey key, const Attempt& attempt) {
       attempt.confirmed_counts, [&](unsigned count) { return count >= obligation.layer_count; });
   if (!obligation.is_releasable || confirmed_count < kCustodyCopyCount) return false;
   context_.environment.counters.increment("custody.copies_released");
-  released_.add_segments(key.stream, key.segment, key.segment + 1);
+  mark_released(key);
   ledger_.erase_obligation(key);
   return true;
 }

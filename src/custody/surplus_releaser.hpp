@@ -22,6 +22,11 @@ class SurplusReleaser {
   /// Returns true if this pole has released `key`, and has not taken it again.
   bool is_released(SegmentKey key) const;
   void forget_release(SegmentKey key);
+  /// Records that this pole has no custody of `key`, although it may store it.
+  void mark_released(SegmentKey key) {
+    released_.add_segments(key.stream, key.segment, key.segment + 1);
+  }
+  void commit_marks() { released_.commit_changes(); }
 
  private:
   struct Attempt {

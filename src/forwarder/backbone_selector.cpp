@@ -152,7 +152,8 @@ class BackboneSelector final : public UpstreamSelector {
     const Stream& stream = *entry.state.stream;
     const NodeId target = entry.selection.target;
     std::optional<StreamId> tree;
-    if (target == stream.origin && is_for_viewers(entry, terms)) tree = stream.id;
+    if ((target == stream.origin || !stream.is_running_feed()) && is_for_viewers(entry, terms))
+      tree = stream.id;
 
     std::vector<Neighbor> excluded;
     for (const auto& [neighbor, expiry] : avoided_) {
@@ -164,8 +165,8 @@ class BackboneSelector final : public UpstreamSelector {
         entry.waiters, [](const Waiter& waiter) { return waiter.terms.target == NodeId{}; });
     const unsigned ceiling =
         environment_.now() < entry.state.ceiling_expiry ? entry.state.ceiling : 0;
-    if (tree) router_.set_stream_demand(stream.id, stream.origin, entry.state.bids[0], ceiling);
-    if (tree && has_own_viewer) router_.mark_stream_watched(stream.id, stream.origin);
+    if (tree) router_.set_stream_demand(stream.id, target, entry.state.bids[0], ceiling);
+    if (tree && has_own_viewer) router_.mark_stream_watched(stream.id, target);
     // Each hop passes on a whole base layer, so the route shows a slow path before it is used.
     if (stream.is_running_feed()) {
       const double frame_seconds = to_seconds(router_.estimate_path_airtime(stream.origin));
@@ -226,28 +227,43 @@ class BackboneSelector final : public UpstreamSelector {
             environment_.now() - entry.recovery.get_wait_start() < kTransportTuning.route_timeout);
   }
 
-  /// Makes the nearest pole that advertises the segment the target of `entry`, in place of one that
+  /// Of the poles that advertise the segment and are about as near as the nearest, every pole
+  /// chooses the same for one stream, so that their requests merge on one tree.
+  std::optional<NodeId> choose_advertised_holder(const PendingEntry& entry) const {
+    const Stream& stream = *entry.state.stream;
+    std::vector<RouteInfo> routes;
+    for (const NodeId pole :
+         router_.list_advertised_holders({stream.origin, stream.version, entry.segment_number})) {
+      const auto route = router_.find_route(pole);
+      if (route && pole != entry.selection.target && !router_.is_route_lossy(pole))
+        routes.push_back(*route);
+    }
+    if (routes.empty()) return std::nullopt;
+    const std::uint64_t min_cost = std::ranges::min(routes, {}, &RouteInfo::cost).cost;
+    return std::ranges::min(routes, {},
+                            [&](const RouteInfo& route) {
+                              return std::pair(route.cost > min_cost * 3 / 2,
+                                               static_cast<std::uint64_t>(route.destination) ^
+                                                   static_cast<std::uint64_t>(stream.id));
+                            })
+        .destination;
+  }
+
+  /// Makes a pole that advertises the segment the target of `entry`, in place of one that
   /// has failed. Returns false if there is none, or if two have failed.
   bool try_advertised_holder(PendingEntry& entry) {
     constexpr unsigned kMaxAttemptCount = 2;
     TargetSelection& selection = entry.selection;
     if (selection.search.operation || selection.search.advertised_attempt_count == kMaxAttemptCount)
       return false;
-    const Stream& stream = *entry.state.stream;
-    std::optional<std::pair<std::uint32_t, NodeId>> nearest;
-    for (const NodeId pole :
-         router_.list_advertised_holders({stream.origin, stream.version, entry.segment_number})) {
-      const auto route = router_.find_route(pole);
-      if (!route || pole == selection.target || router_.is_route_lossy(pole)) continue;
-      if (!nearest || route->cost < nearest->first) nearest = {route->cost, pole};
-    }
-    if (!nearest) return false;
+    const auto holder = choose_advertised_holder(entry);
+    if (!holder) return false;
     environment_.counters.increment("forwarder.advertised_holders");
     ++selection.search.advertised_attempt_count;
     // The search that may follow gets as many refusals as it would have had.
     entry.upstream.refusal_count = 0;
-    pin_target(entry, nearest->second);
-    entry.state.holder = nearest->second;
+    pin_target(entry, *holder);
+    entry.state.holder = *holder;
     entry.state.holder_expiry = environment_.now() + kTransportTuning.holder_lifetime;
     return true;
   }

@@ -86,7 +86,8 @@ struct Node::Parts {
     const CustodyContext custody_context{
         environment, *config.identity, trust,      *router,       *router,           *router,
         *router,     *directory,       *transport, segment_store, *inventory_service};
-    if (config.role == NodeRole::relay) custodian = create_custodian(custody_context);
+    if (config.role == NodeRole::relay)
+      custodian = create_custodian(custody_context, config.custody_bytes);
     producer = create_producer(custody_context, link, *inventory_service);
   }
 

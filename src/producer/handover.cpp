@@ -186,6 +186,7 @@ void Handover::erase_obligations(StreamId stream) {
 void Handover::add_segments(const Stream& stream, SegmentNumber first, SegmentNumber count) {
   // No power loss may keep a segment of a feed without its record.
   repeat_failed_saves();
+  if (stream.kind == StreamKind::clip && !stream.cut) replicator_.record_new_clip(stream.id, count);
   for (SegmentNumber segment = first; segment < first + count; ++segment) {
     add_obligation(stream, segment);
     if (stream.is_running_feed()) replicator_.record_live_edge({stream.id, segment});

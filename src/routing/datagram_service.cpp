@@ -9,6 +9,8 @@ namespace {
 constexpr std::size_t kMaxDatagramCredentialSize = 1 + 91 + 1 + 72;
 
 ControlClass classify_port(DatagramPort port) {
+  if (port == DatagramPort::custodian || port == DatagramPort::publisher)
+    return ControlClass::custody;
   return port == DatagramPort::coverage ? ControlClass::coverage : ControlClass::urgent;
 }
 
