@@ -67,8 +67,9 @@ TEST(FragmentCacheTest, AThinnedFragmentIsSeparateAndHasNoManifest) {
   EXPECT_TRUE(thinned.is_thinned);
   EXPECT_FALSE(whole.is_thinned);
   EXPECT_EQ(cache.get_thinned_fragment(segment, 0).value().body, thinned.body);
-  EXPECT_FALSE(std::ranges::search(*whole.body, segment.manifest->packet).empty());
-  EXPECT_TRUE(std::ranges::search(*thinned.body, segment.manifest->packet).empty());
+  const std::string_view manifest = to_string_view(segment.manifest->packet);
+  EXPECT_NE(to_string_view(*whole.body).find(manifest), std::string_view::npos);
+  EXPECT_EQ(to_string_view(*thinned.body).find(manifest), std::string_view::npos);
   EXPECT_FALSE(FragmentCache(1 << 20).get_thinned_fragment(create_segment(payloads, Bytes(9)), 0));
 }
 
