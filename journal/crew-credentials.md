@@ -25,6 +25,22 @@ The live position counts from a segment's publication, so it lacks the encoder's
 ## The offer's picture
 
 A thumbnail is 9 kB and one more connection for each phone, at the moment when all of them want it. The tablet therefore scales a frame to a WebP or JPEG file of at most 2,200 bytes, which travels in the
-record and in the prompt. On the same three idle poles, the prompt was in Chromium's page 0.08 to 0.12 s after the offer's request began (five offers, without a picture). It has not been measured on a full radio, where it can wait 2.2 s.
+record and in the prompt. On the same three idle poles, the prompt was in Chromium's page 0.08 to 0.12 s after the offer's request began (five offers, without a picture).
+
+The simulator has no key for offers, so it was patched to sign one with a 2,200-byte picture in place of each of three announcements. All pages watch one feed and none taps; the times run from the signing to the page, for seeds 1 and 2.
+
+| site | longest wait for a segment | median, s | slowest, s | over 2 s | good sessions |
+| --- | --- | --- | --- | --- | --- |
+| 50 pages at one pole | 2.2 s | 0.84, 0.99 | 1.97, 2.16 | 1 of 300 | 1, 1 |
+| 175 pages at one pole | 2.2 s | 1.15, 1.00 | 2.34, 2.51 | 59 of 1,050 | 1, 1 |
+| 1,000 pages on 36 poles | 2.2 s | 0.72, 0.62 | 2.76, 2.63 | 63 of 6,000 | 1, 1 |
+| 175 pages at one pole | 1.4 s | 1.19, 1.15 | 3.49, 3.12 | 55 of 1,050 | 1, 0.994 |
+| 1,000 pages on 36 poles | 1.4 s | 0.63, 0.57 | 2.31, 2.38 | 15 of 6,000 | 1, 1 |
+
+Without offers every session is good, and the mean picture is at most 0.5% better. The shorter wait lengthens the tail of a full pole, so the announcements' 2.2 s stays. The crowd's taps on a prompt have not been simulated.
+
+## A rollback
+
+Three poles with a tablet's cut, an offer, a line-up, a screen and an officer's announcement were restarted as 4759d74b. They became ready, served the cut and the announcement, and answered `not_found` for a missing name. Upgraded again, they had the line-up.
 
 Offers are keyed by feed, not by replay, so that a pole keeps one picture for each stage and signer, and not one for each replay of the festival.
