@@ -150,3 +150,19 @@ A flow whose base layer is a whole segment late has frozen its viewers anyway. I
 | the first row with [overhearing](overhearing.md) | 0.82, 0.82 | 0.96, 0.96 |
 
 Two wrong refusals were fixed with it. Another version of a feed that was admitted within 10 s is admitted, since its viewers are not new. A node whose query for the live edge is refused reports `congestion` at once.
+
+The gain of ending flows did not show on the whole scenario: [on three new seeds](overhearing.md#result), without overhearing, it had 0.62, 0.66 and 0.62 good sessions against 0.63, 0.67 and 0.67.
+That comparison includes other changes, and the rule was not switched off by itself. Do that before building on it.
+
+## A restart under load
+
+In a shortened run, name queries took about 1 s of airtime in each of the four seconds after the restart, while directories were not ready. Then all pages asked for old segments at once, and under two thirds of them played for 14 s.
+The violations that were read are all of `base_priority`: a base layer dropped beside a storm of requests and control frames. It is an arrival burst of the whole audience, so pages that start at the live edge come first.
+
+## Jams, again
+
+Two earlier candidates were combined: a pole that is under 60% busy ignores its neighbour's busy time in probes, and penalises at once a neighbour that reports over 87%. On 48 s of jam-detour, five of eight seeds
+stayed below 0.99 (0.82 to 0.98); without it, two of five had (0.79, 0.89). Seeds 1 and 5 were in both, and failed in both. It was not kept.
+
+A trace shows that the first neighbours are suspected within 0.5 s. The jammed poles penalise their links after 2 s, but their adverts must leave the jam, and their neighbours' reported busy times are still those from before it.
+The poles outside probably learn of the jam's edge one pole at a time, as their trees try each. A penalty for missed hellos would not wait for that; it was not tried.

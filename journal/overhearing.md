@@ -54,3 +54,34 @@ None of these was kept. The prototype's efficiency is 33, with no manifests, cli
 A new branch fetches two or three old segments by itself, although its pole has usually just overheard them. Poles now keep those base-layer symbols, and list what is missing in the first request.
 On a shortened arrival-burst, good sessions went from 0.60 and 0.58 to 0.64 and 0.72 (seeds 1 and 2). After a restart of all poles, `recovery_s` went from over 39 s, the rest of the run, to 26 s.
 It costs about half as many captured frames again, since the filter cannot select base layers: a symbol's layer follows its segment number, and a frame has no byte to spare.
+
+## Result
+
+4759d74b and 90cb95b5 ran alternately on one idle host, on the new seeds 7101 to 7103. The second also has other changes of that time, so its runs with `--strategy ridgecast-capture` show what overhearing itself gives.
+
+| scenario | before | without overhearing | with it |
+| --- | --- | --- | --- |
+| festival-full, kbps | 576, 577, 591 | 633, 687, 629 | 778, 781, 819 |
+| its worst feed | 433, 341, 436 | 480, 518, 500 | 709, 730, 626 |
+| its good sessions | 0.9960, 0.9978, 0.9966 | 0.9965, 0.9988, 0.9978 | 0.9964, 0.9990, 0.9980 |
+| its backbone airtime, s | 991, 1,023, 981 | 1,075, 1,112, 1,103 | 1,009, 1,070, 982 |
+| its `redundant_reply_ratio` | 0.003, 0.002, 0.003 | 0.003 | 0.053, 0.055, 0.048 |
+| the same with `capture_ratio = 0.75`, kbps | | | 746, 792, 757, with 1, 6 and 0 herd swings |
+| festival-1000, kbps | 1,937, 1,850, 1,932 | | 2,110, 2,035, 2,118 |
+| peak-faults, good sessions | 0.998, 0.996, 1.000 | | 0.995, 0.998, 0.997 |
+| arrival-burst, good sessions | 0.59, 0.65, 0.50 | 0.57, 0.64, 0.61 | 0.76, 0.79, 0.75 |
+| its `recovery_s` | 105, 61, 68 | 105, 48, 87 | 17, 14, 17 |
+| overloaded-backbone, good sessions | 0.63, 0.67, 0.67 | 0.62, 0.66, 0.62 | 0.81, 0.79, 0.79 |
+| of those admitted | 0.85, 0.89, 0.89 | 0.85, 0.90, 0.86 | 0.97, 0.97, 0.94 |
+| many-cameras, good sessions | | | 0.975, 0.985, 0.985 |
+| restart-under-load, `recovery_s` | | | 37, 58, 34, with 35, 255 and 29 violations |
+
+On peak-faults, seeds 21 and 22, one build had 0.971 and 0.994 good sessions with overhearing, and 0.969 and 0.995 without. So deaths cost no more for it.
+
+**The target of 950 kbps is missed.** The viewers get 1.35 times the video for each second of airtime, not twice. What stands in the way:
+
+- **The crowds' access radios.** On seed 11, the main stage's crowd plays the main feed at 383 kbps and walkers at 1,267. In six of ten samples of a browser's flow, its own radio withheld the next layer.
+- **The first 20 s.** The site plays 370 to 780 kbps while its crowd arrives, then 1,010, and 870 once the crowds have gathered.
+- **The margin for a new layer.** A layer that is not yet supplied is charged about eight times the price at each hop, which exhausts a subtree's bids at a median busy ratio of 0.53. Smaller margins made crowds swing.
+- **Frames that are not shared.** Requests, statuses, manifests and control take 16% of the airtime, and clips and custody about a sixth of the symbols.
+- **Redundant symbols.** One in twenty reaches an addressee that has already completed its block from other senders. Its siblings may still need it.

@@ -128,3 +128,23 @@ Backbone admission, slower repetitions and the reserve for roaming viewers act o
 
 The four bold rows are worse on some seeds, and their causes are not traced. Three seeds cannot separate them from noise, least of all on jam-detour, where one run in three fails either way.
 A cache of 128 MiB in place of 256 changed no figure of festival-full, but its 120 s hardly fill either, so that says nothing about hours of replays.
+
+## With overhearing
+
+festival-full on seed 11, at the same delay of 6.92 s: 0.9996 good sessions at 816 kbps. The linear programme now allows 1,453 kbps at 50% busy, and 1,583 with an ideal schedule.
+
+| seconds | half | 90% | 99% | last |
+| --- | --- | --- | --- | --- |
+| publication to a pole, base layer | 0.23 | 0.49 | 1.18 | 4.89 |
+| the same, layer 1 | 0.61 | 1.08 | 2.21 | 3.32 |
+| publication to the first viewer of a pole | 0.97 | 1.67 | 2.61 | 4.86 |
+| publication to a viewer | 1.07 | 1.81 | 2.88 | 5.74 |
+| in the viewer's buffer | 3.79 | 4.36 | 4.70 | 5.30 |
+
+| share of a pole's time | half | 90% | busiest |
+| --- | --- | --- | --- |
+| backbone: channel busy | 0.48 | 0.56 | 0.65 |
+| access: channel busy | 0.13 | 0.71 | 0.83 |
+
+Base layers arrive as early as before, and take 24% of the backbone's airtime in place of 38%. Segments reach viewers 0.3 s later, since 54% of them have enhancement layers, against 38%.
+Two thirds of the slowest 1% had just changed poles. The backbone is as busy as before, and the busiest tenth of the access radios went from 0.54 to 0.71: [both now limit the picture](overhearing.md#result).
