@@ -151,8 +151,8 @@ A flow whose base layer is a whole segment late has frozen its viewers anyway. I
 
 Two wrong refusals were fixed with it. Another version of a feed that was admitted within 10 s is admitted, since its viewers are not new. A node whose query for the live edge is refused reports `congestion` at once.
 
-The gain of ending flows did not show on the whole scenario: [on three new seeds](overhearing.md#result), without overhearing, it had 0.62, 0.66 and 0.62 good sessions against 0.63, 0.67 and 0.67.
-That comparison includes other changes, and the rule was not switched off by itself. Do that before building on it.
+The gain of ending flows is smaller on the whole scenario. Without overhearing, on seeds 3 and 4, that rule alone took good sessions from 0.61 and 0.59 to 0.63 and 0.62, and those among the admitted from 0.82 and 0.80 to 0.85 and 0.86.
+[Against 4759d74b](overhearing.md#result), on three other seeds and with other changes, good sessions are no higher: 0.62, 0.66 and 0.62 against 0.63, 0.67 and 0.67.
 
 ## A restart under load
 
