@@ -104,8 +104,9 @@ TEST_F(LastHopTest, AFullRadioThinsTheNewestViewersThatAcceptItAfterAllLostTheir
   for (const std::uint64_t viewer : {1, 2, 3})
     EXPECT_EQ(fetch_segment(viewer, viewer != 3), std::pair(4, false));
   // The load exceeds the limit by a sixth of a viewer, and thinning one saves a quarter.
-  const double byte_rate = cell::kTuning.thinning_load * scheduler.estimate_byte_capacity() -
-                           cell.sum_browser_byte_rates() * (1 - 1.0 / 18);
+  const double byte_rate =
+      (cell::kTuning.thinning_load - cell.get_load().current * (1 - 1.0 / 18)) *
+      scheduler.estimate_byte_capacity();
   ASSERT_EQ(cell.admit_browser({ViewerId{99}, [] { return std::nullopt; }}, byte_rate, false),
             cell::Admission::admitted);
   EXPECT_EQ(fetch_segment(1), std::pair(1, false));
