@@ -94,6 +94,8 @@ class Sampler:
     def sample_pole(self, pole: Node) -> float:
         """Returns its resident memory in MB."""
         process = read_process_directory(Path(pole["directory"]))
+        if read_stat_fields(process)[0] == "Z":
+            raise ProcessLookupError(process)
         counters = dict(line.split(": ") for line in (process / "io").read_text().splitlines())
         usage = read_cpu_usage(process) | {"written_mb": int(counters["write_bytes"]) / 1e6}
         elapsed_s = self.add_usage(pole["label"], process, usage)
