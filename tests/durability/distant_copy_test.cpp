@@ -28,7 +28,12 @@ class DistantCopyTest : public DiskImageFixture {
   }
 
   std::size_t wait_for_distant_copy() {
-    for (int count = 0; count < 60 && list_further_holders().empty(); ++count) run_for(10s);
+    // A near pole may have a surplus copy for a while.
+    const auto has_distant_copy = [&] {
+      const std::vector<std::size_t> poles = list_further_holders();
+      return !poles.empty() && poles.back() >= kFirstDistantPole;
+    };
+    for (int count = 0; count < 60 && !has_distant_copy(); ++count) run_for(10s);
     run_for(30s);
     EXPECT_THAT(list_further_holders(), testing::ElementsAre(testing::Ge(kFirstDistantPole)));
     return list_further_holders().at(0);
@@ -55,7 +60,8 @@ TEST_F(DistantCopyTest, ClipOutlivesAllItsCustodiansAndGetsThreeAgain) {
   expect_retrievable(4, clip);
   run_for(12min);
   EXPECT_EQ(list_custodians().size(), kCustodyCopyCount);
-  EXPECT_EQ(list_further_holders().size(), kCustodyCopyCount);
+  // The new custodians may have made a distant copy of their own.
+  EXPECT_THAT(list_further_holders(), testing::IsSupersetOf(list_custodians()));
 
   for (const std::size_t pole : {1, 2, 3}) restart_node(pole);
   run_for(3min);

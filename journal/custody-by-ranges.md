@@ -1,0 +1,109 @@
+# Custody for three days of video
+
+## Problem
+
+Custody had been measured on minutes of video. At the festival's size:
+
+| symptom | cause |
+| --- | --- |
+| 15% of `festival-large`'s segments had three copies within 15 s | one 5% share for hand-over, repair and downloads; the control budget refused offers and receipts; a fetch and a sync for each layer |
+| a full pole took 20.7 h to repair | a custodian treated a running feed's repair as a backlog, and offered 8 segments in 16 s |
+| a card with 1 s syncs took under half of one feed | a fetch slot stayed taken until its layer was synced |
+| `old-video-crowd` had 0.72 good sessions | every pole flooded a search for each clip: 2.1 million forwarded queries |
+| all copies stood within 100 m of the camera | poles are ranked by route cost |
+
+Every figure below is one run on seed 1, on a shared machine. The changes were measured in groups, because a run of these scenarios takes 4 to 20 minutes of CPU.
+
+## What was kept
+
+Offers and receipts already take one byte for a consecutive segment, and the ledger's entry for each segment is what earlier releases read. The wrong guess was that both had to be replaced.
+The limit was the flow control around them: windows, slots and intervals. Ranges are used where a pole speaks of its whole store, in advertisements and distant copies.
+No stored format changed, so a rollback needs no migration.
+
+## Hand-over
+
+Three changes, measured together: a share of its own in the forwarder, a share of its own for datagrams, and one fetch and one write for a segment.
+
+| scenario | all layers within 15 s | viewers' kbit/s | good sessions |
+| --- | --- | --- | --- |
+| `custody-backlog`, first 200 s, before | 0.40 (base layers 0.88) | 932 | 0.9996 |
+| after | 0.99 (base layers 1.0) | 994 | 1.0 |
+| `clip-import`, before | 0.57, with the import | 2,034 | 1.0 |
+| after | 0.71, with the import | 1,986 | 1.0 |
+
+These later runs include overhearing, and the first two were stopped early. They count segments that were published at least 15 s before the end:
+
+| scenario | feeds | clips |
+| --- | --- | --- |
+| `custody-backlog`, to about 495 s of 900 | 1.0 of 1,917 | 1.0 of 160 |
+| `festival-large`, to about 96 s of 120 | 0.97 of 656 | 0.17 of 1,192 |
+| `clip-import` | 1.0 of 542 | 0.27 of 300 |
+
+`festival-large` as a whole has 0.45, and misses the aim of 0.95. Each of its four replay publishers produces eight feeds' worth of video beside a crowd. One such publisher among 1,100 viewers on 144 poles had 0.99.
+Whether the shrinking share, the four slots or the channel itself is the limit was not traced.
+
+On `custody-backlog` the picture rose. The old hand-over replaced poles whose receipts the budget had refused, and 604 surplus copies were made and released; now none is.
+
+| tried | result | now |
+| --- | --- | --- |
+| priority on every link | `AdmissionAndDampingPreventLayerHerding` (36 Mbit/s, 40% loss) had 9 swings where at most 1 is allowed. Three copies of two feeds do not fit that channel at all | only on routes whose airtime three copies fill to at most 25% |
+| one fetch for a clip's segment too | the first pole's top layer used up a publisher that died early, before the other poles had the base layer | a clip's base layers go first |
+| whole segments into a nearly full store | a few segments took the room of all base layers | the last 16 MiB are filled by layer |
+
+## Repair
+
+A custodian offers 128 segments at a time, and its interval follows the size of the offer without the factor of four. It no longer sends all base layers ahead, because those are not paced.
+
+| | before | after |
+| --- | --- | --- |
+| `repair-full-pole`: 36,000 segments, from the fault to the last copy | 20.7 h | 9.7 min |
+| real daemons, 400 segments of 795 kB, on a model of a card with 15 MB/s and 50 ms syncs | 2.3 MB/s, 3.1 syncs a segment | 5.1 MB/s, 0.46 syncs a segment |
+
+The aim was 7.5 MB/s. SQLite writes each byte twice, to its log and to the database, so this store's limit on that card is 7.4 MB/s, and the card was busy for 87% of the run.
+Going further needs video in files of its own, which an earlier release could not read after a rollback. Repair at a peak was not measured.
+
+## Slow cards
+
+`bench/custody/slow_card.py`: two feeds for 120 s, and every sync of every pole takes 1 s.
+
+| version | whole and acknowledged | poles with copies | syncs for a segment |
+| --- | --- | --- | --- |
+| before | 0 of 122 | 3 | no whole segment in 115 syncs |
+| slots are free before the sync | 90 of 121 | 5 | 0.9 to 1.3 |
+| and receipts report the disk's delay | 114 of 121 | 3 | 0.93 |
+
+A checkpoint takes about five syncs, during which a pole signs nothing, so the publisher took it for silent. An empty receipt to show liveness was rejected: it would also hide a disk that has stalled for good.
+Custodians still make and release some surplus copies on such cards, probably when their first confirmation meets a checkpoint, before any receipt has told them the delay.
+
+## Where old video is
+
+| option | why not |
+| --- | --- |
+| a directory record for each copy | 30,000 signed records that change with each repair |
+| an index pole for each origin | 400 poles times 8 origins times 20 hops is six times the frames of flooding 24 advertisements, and a first viewer waits for the round trip |
+| remembering search answers for longer | the first viewer at each pole still floods |
+
+| `old-video-crowd` | good sessions | forwarded queries | backbone control airtime |
+| --- | --- | --- | --- |
+| before | 0.72 | 2,091,857 | 167 s |
+| advertisements; each pole takes the nearest holder | 0.81 | 0 | 44 s |
+| all poles take the same holder for a stream, on a tree (measured together with overhearing) | 0.97 | | 48 s |
+
+The aim was 0.98, and the site has 0.97 with its publishers present. With no search left, the rest is base layers that fill the backbone. A lone viewer's picture is set by the airtime price, which was not changed.
+
+A first version also advertised partial copies, and viewers then stayed with a holder of two layers. Only whole copies are advertised.
+
+## The distant copy
+
+It could have been a fourth entry in the ledgers. It would then count as one of three, could not be evicted for new video, and would be probed and audited across the site. It is a retained segment instead, marked in the table of
+released copies, so that no release takes it into custody at its start.
+
+On an idle grid of 14 by 14 poles 50 m apart, three cameras' 195 segments all got one, 215 to 332 m from the nearest custodian, within 45 s of the first fetch. That took 117 ms of airtime for a segment, summed over the
+hops, against 51 ms for its first three copies. An hour after a long peak was not simulated. Fetches paused twice on that idle site, for a reason that was not traced.
+
+`bench/custody/power_loss.py` dropped the unsynced writes of the new custodian and then of all poles during a repair, and of the distant pole and then of the custodians during a distant copy. Each of the four copies then served all 400 segments alone, intact.
+
+## Not done
+
+- **A start within 1 s with a full store.** The directory is in the same database as the video, and a pole must not serve before it has its withdrawals. Reading them before the index is checked needs a separate copy of the directory.
+- **`export` at 14 MB/s.** All custodians of a stream lie in one direction, and [one path carries 10 MB/s](export-speed.md). `export --all` would have to fetch several origins at once.
