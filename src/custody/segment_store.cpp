@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <bit>
 #include <numeric>
 #include <utility>
 
@@ -229,6 +230,9 @@ Result<> SegmentStore::write_segment(const Segment& segment, Callback<unsigned> 
                                     written_count = get_layer_count(key),
                                     eviction_count = failure_eviction_count_,
                                     on_synced = std::move(on_synced)](const Result<>& result) {
+    for (unsigned part = 0; part < kPartCount; ++part) {
+      if (new_sizes[part] > 0) entries_.at(key).unsynced_parts.reset(part);
+    }
     if (!result) undo_parts(key, new_sizes);
     // The writes that were in progress together share one eviction.
     if (!result && retry_count > 0 &&
@@ -237,7 +241,8 @@ Result<> SegmentStore::write_segment(const Segment& segment, Callback<unsigned> 
         write_segment(segment, on_synced, retry_count - 1)) {
       return unpin_segment(key);
     }
-    on_synced(result.map([&] { return std::min(written_count, get_layer_count(key)); }));
+    // The retry of an earlier write, with lower layers of this segment, may still be pending.
+    on_synced(result.map([&] { return std::min(written_count, count_durable_layers(key)); }));
     unpin_segment(key);
   });
   return {};
@@ -250,6 +255,7 @@ void SegmentStore::write_parts(const Segment& segment, const PartSizes& new_size
     if (new_sizes[part] > 0) {
       environment_.storage.write_value(make_part_key(key, part), get_part(segment, part));
       set_part_size(key, part, new_sizes[part]);
+      entries_.at(key).unsynced_parts.set(part);
     }
     ByteWriter(index_value).write_integer(get_part_sizes(key)[part]);
   }
@@ -262,6 +268,12 @@ void SegmentStore::undo_parts(SegmentKey key, const PartSizes& new_sizes) {
   for (unsigned part = 0; part < kPartCount; ++part) {
     if (new_sizes[part] > 0) set_part_size(key, part, 0);
   }
+}
+
+unsigned SegmentStore::count_durable_layers(SegmentKey key) const {
+  const auto synced_count =
+      static_cast<unsigned>(std::countr_zero(entries_.at(key).unsynced_parts.to_ulong()));
+  return std::min(get_layer_count(key), std::max(synced_count, 1U) - 1);
 }
 
 bool SegmentStore::evict_unpinned_segments() { return evict_after_failure(unpinned_); }

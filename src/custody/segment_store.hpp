@@ -81,6 +81,8 @@ class SegmentStore final : public SegmentArchive {
     PartSizes part_sizes{};
     /// They still take space, but are not served.
     std::bitset<kPartCount> unreadable_parts;
+    /// The parts whose latest write has yet to be synced.
+    std::bitset<kPartCount> unsynced_parts;
     std::uint32_t pin_count = 0;
     std::uint32_t retain_count = 0;
     bool is_discarded = false;
@@ -109,6 +111,8 @@ class SegmentStore final : public SegmentArchive {
                          unsigned retry_count);
   void write_parts(const Segment& segment, const PartSizes& new_sizes);
   void undo_parts(SegmentKey key, const PartSizes& new_sizes);
+  /// As get_layer_count(), but stops at the first part that has yet to be synced.
+  unsigned count_durable_layers(SegmentKey key) const;
   /// Returns nothing for a part that is absent, or that cannot be read and is then marked so.
   std::optional<Storage::Value> read_part(SegmentKey key, unsigned part);
   void mark_corrupt(SegmentKey key, unsigned part);

@@ -207,6 +207,24 @@ TEST_F(SegmentStoreTest, DoesNotConfirmALayerAboveOneWhoseWriteFailed) {
   EXPECT_EQ(store_and_sync(make_segment(0, 2)).value(), 0);
 }
 
+TEST_F(SegmentStoreTest, DoesNotConfirmALayerAboveOneWhoseWriteIsBeingRetried) {
+  // The failed write evicts this segment, and is then retried.
+  ASSERT_TRUE(store_and_sync(make_segment(1, 1)));
+  std::vector<unsigned> layer_counts;
+  const auto record_count = [&](const Result<unsigned>& count) {
+    layer_counts.push_back(count.value_or(0));
+  };
+  storage.set_failing(true);
+  ASSERT_TRUE(store->store_segment(make_segment(0, 1), record_count));
+  storage.set_failing(false);
+  ASSERT_TRUE(store->store_segment(make_segment(0), record_count));
+  scheduler.run_until(scheduler.now() + 1s);
+  // The second write is synced before the retry of the base layer.
+  EXPECT_THAT(layer_counts, testing::ElementsAre(0, kMaxLayerCount));
+  restart_store();
+  EXPECT_TRUE(store->verify_segment(*stream, 0, kMaxLayerCount));
+}
+
 TEST_F(SegmentStoreTest, ReportsCorruptPartsAndAcceptsTheirRepair) {
   const Segment segment = make_segment(0);
   ASSERT_TRUE(store_and_sync(segment));
