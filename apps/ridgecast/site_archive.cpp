@@ -212,16 +212,23 @@ void follow_site(const DownloadOptions& options, Duration interval) {
   control::Client(options.socket_path).get_status();
   if (exists(options.video_path)) ArchiveDirectory(options, std::nullopt).sync_files();
   bool is_complete = false;
+  // The start of the latest pass that could list all of the site's video.
+  std::optional<Clock::time_point> listed_at;
+  const auto measure_lag = [&] {
+    return std::chrono::ceil<std::chrono::seconds>(Clock::now() - *listed_at).count();
+  };
   while (!is_stop_requested()) {
     const Clock::time_point start_time = Clock::now();
     is_complete = false;
     try {
       ArchiveResult result = run_archive_pass(options);
       is_complete = result.is_complete();
-      const auto lag = std::chrono::ceil<std::chrono::seconds>(Clock::now() - start_time);
-      result.json["lag_s"] = lag.count();
-      options.print_result(result.json,
-                           fmt::format("{} It is {} s behind the site.", result.text, lag.count()));
+      if (result.json.at("is_list_complete")) listed_at = start_time;
+      const Json& lag = result.json["lag_s"] = listed_at ? Json(measure_lag()) : Json();
+      options.print_result(
+          result.json, listed_at
+                           ? fmt::format("{} It is {} s behind the site.", result.text, lag.dump())
+                           : result.text + " Its lag is unknown: no pass has listed all video.");
       std::fflush(stdout);
     } catch (const std::runtime_error& error) {
       const auto* failure = dynamic_cast<const Failure*>(&error);
@@ -232,6 +239,12 @@ void follow_site(const DownloadOptions& options, Duration interval) {
     }
     while (!is_stop_requested() && Clock::now() < start_time + interval)
       std::this_thread::sleep_for(100ms);
+  }
+  if (listed_at) {
+    fmt::print(stderr,
+               "warning: the archive lacks any video of the last {} s; run 'export --all' once "
+               "more to add it\n",
+               measure_lag());
   }
   if (!is_complete) throw CLI::RuntimeError(kExitIncomplete);
 }

@@ -3,6 +3,7 @@
 import json
 import shutil
 import signal
+import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -168,6 +169,50 @@ def test_export_all_is_incomplete_on_a_node_that_reaches_no_pole(site: Site) -> 
     result = publisher.run_json(*arguments, expected_status=3)
     assert [file["is_complete"] for file in result["files"]] == [True]
     assert (result["is_list_complete"], result["is_complete"]) == (False, False)
+
+
+def test_export_follow_falls_behind_on_a_node_that_reaches_no_pole(site: Site) -> None:
+    publisher, *poles = site.add_chain()
+    site.start()
+    video = create_pattern(site.directory / "input.mp4", size="64x64", duration=2)
+    publisher.run_command("publish", CLIP, video)
+    output_path = site.directory / "output.txt"
+
+    def start_archive() -> subprocess.Popen[bytes]:
+        with output_path.open("w") as output:
+            return publisher.start_command(
+                *("export", "--all", "--follow", "--interval", 1, "--copy", "--json"),
+                *("-o", site.directory / "archive"),
+                stdout=output,
+            )
+
+    def list_results() -> list[Any]:
+        # Only the end of a result has an unindented brace.
+        return [json.loads(text + "}") for text in output_path.read_text().split("\n}")[:-1]]
+
+    def list_incomplete_lags() -> list[Any]:
+        """Returns the lags of the passes after the last one with a complete list."""
+        lags: list[Any] = []
+        for result in list_results():
+            lags = [] if result["is_list_complete"] else [*lags, result["lag_s"]]
+        return lags
+
+    command = start_archive()
+    wait_until(lambda: any(item["is_list_complete"] for item in list_results()), "a complete list")
+    for pole in poles:
+        pole.stop()
+    wait_until(lambda: len(list_incomplete_lags()) >= 4, "four incomplete passes", timeout=120)
+    command.send_signal(signal.SIGINT)
+    assert command.wait(timeout=60) == 3
+    # Passes start at least 1 s apart.
+    lags = list_incomplete_lags()
+    assert lags[3] > lags[1] and lags[3] >= 4
+
+    command = start_archive()
+    wait_until(list_results, "a pass")
+    command.send_signal(signal.SIGINT)
+    assert command.wait(timeout=60) == 3
+    assert set(list_incomplete_lags()) == {None}
 
 
 def test_export_follow_adds_new_video_until_interrupted(site: Site) -> None:
