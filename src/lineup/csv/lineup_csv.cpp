@@ -4,6 +4,7 @@
 
 #include <boost/algorithm/string.hpp>
 #include <map>
+#include <set>
 
 #include "base/utf8.hpp"
 #include "content/naming.hpp"
@@ -55,6 +56,12 @@ auto run_for_line(std::size_t line, const Function& function) {
 LineupColumns find_lineup_columns(const CsvRow& header) {
   const Keywords end_words{"end", "ends", "finish", "until", "stop", "to", "off"};
   CsvRow remaining = header;
+  // A production schedule also has the times of these activities.
+  for (std::string& heading : remaining.cells) {
+    if (has_word(heading, {"soundcheck", "check", "rehearsal", "changeover", "change", "load",
+                           "setup", "arrival", "doors", "curfew"}))
+      heading.clear();
+  }
   const auto take_column = [&](Keywords keywords, Keywords excluded_words = {}) {
     const Column column = find_column(remaining, keywords, excluded_words);
     if (column) remaining.cells[*column].clear();
@@ -122,6 +129,27 @@ void check_quotes(const CsvRow& row, std::size_t column_count) {
   }
 }
 
+/// An unquoted delimiter in the last column would otherwise shorten a stage or an act.
+void check_extra_cells(const CsvRow& row, const LineupTable& table) {
+  const std::size_t column_count = table.header.cells.size();
+  if (row.get_cell(column_count).empty() ||
+      std::max(*table.columns.stage, *table.columns.act) + 1 < column_count)
+    return;
+  throw_invalid_input(
+      "'{:.40}' is in a column with no heading; add a heading, or quote it together with '{:.40}'",
+      row.cells[column_count], row.cells[column_count - 1]);
+}
+
+bool is_unconfirmed(std::string_view time) {
+  return time.empty() || boost::iequals(time, "TBC") || boost::iequals(time, "TBA");
+}
+
+std::chrono::seconds read_length(std::string_view cell, std::string_view heading) {
+  const bool is_hour_count = has_word(heading, {"hours", "hrs", "h"}) &&
+                             cell.find_first_not_of("0123456789") == std::string_view::npos;
+  return parse_length_cell(std::string(cell) + (is_hour_count ? "h" : ""));
+}
+
 std::vector<SetRow> read_set_rows(const LineupTable& table, std::vector<std::string>& warnings) {
   const LineupColumns& columns = table.columns;
   std::vector<SetRow> sets;
@@ -132,23 +160,28 @@ std::vector<SetRow> read_set_rows(const LineupTable& table, std::vector<std::str
     run_for_line(row.line, [&] {
       check_quotes(row, table.header.cells.size());
       // A merged cell, or a heading above its rows, has its value only once.
+      if (row.cells.size() == 1 && is_date_text(row.cells[0])) {
+        date = row.cells[0];
+        return;
+      }
       if (!get_cell(columns.stage).empty()) stage = get_cell(columns.stage);
       if (!get_cell(columns.date).empty()) date = get_cell(columns.date);
       if (get_cell(columns.start).empty() && get_cell(columns.act).empty()) return;
-      if (get_cell(columns.start).empty() || boost::iequals(get_cell(columns.start), "TBC") ||
-          boost::iequals(get_cell(columns.start), "TBA")) {
+      if (is_unconfirmed(get_cell(columns.start))) {
         return warnings.push_back(fmt::format("line {}: '{}' has no start time, and is left out",
                                               row.line, read_label("act", get_cell(columns.act))));
       }
-      auto [start, end] = split_time_range(get_cell(columns.start));
-      if (end.empty()) end = get_cell(columns.end);
+      check_extra_cells(row, table);
+      const auto [start, end] =
+          split_time_range(get_cell(columns.start),
+                           is_unconfirmed(get_cell(columns.end)) ? "" : get_cell(columns.end));
       SetRow& set = sets.emplace_back(
           SetRow{row.line, read_label("stage", stage), read_label("act", get_cell(columns.act)),
                  date, std::string(get_cell(columns.feed)), parse_time_cell(start)});
       if (!end.empty()) set.end = parse_time_cell(end);
       if (set.end && set.end->date_text.empty()) set.end->date_text = get_cell(columns.end_date);
       if (!get_cell(columns.length).empty())
-        set.length = parse_length_cell(get_cell(columns.length));
+        set.length = read_length(get_cell(columns.length), table.header.cells[*columns.length]);
       if (sets.size() > kMaxSetCount) throw_invalid_input("the limit is {} sets", kMaxSetCount);
     });
   }
@@ -185,8 +218,8 @@ class StageBuilder {
     if (get_date_text(row).empty())
       throw_invalid_input("'{}' has no date; add a date column", row.act);
     date::local_days day = parse_date_cell(get_date_text(row), dates_);
-    const bool follows_evening = evening_day_ == day && row.start.date_text.empty();
-    if (row.start.time >= 12h) evening_day_ = day;
+    const bool follows_evening = evening_days_.contains(day) && row.start.date_text.empty();
+    if (row.start.time >= 12h) evening_days_.insert(day);
     if (follows_evening && row.start.time < kFestivalDayEnd) {
       day += date::days(1);
       warnings_.push_back(fmt::format("line {}: '{}' follows the evening's sets, so it is on {}",
@@ -197,7 +230,10 @@ class StageBuilder {
     if (row.end && !row.end->date_text.empty()) {
       entry.set.end = to_unix_time(parse_date_cell(row.end->date_text, dates_), *row.end, zone_);
     } else if (row.end) {
-      const bool is_next_day = row.end->time < row.start.time;
+      // With an offset, an end can follow a start that has a later clock time.
+      const bool is_next_day = row.end->utc_offset
+                                   ? to_unix_time(day, *row.end, zone_) < entry.set.start
+                                   : row.end->time < row.start.time;
       entry.set.end = to_unix_time(day + date::days(is_next_day ? 1 : 0), *row.end, zone_);
     } else if (row.length) {
       entry.set.end = entry.set.start + *row.length;
@@ -256,8 +292,8 @@ class StageBuilder {
   std::vector<std::string>& warnings_;
   LineupStage stage_;
   std::vector<Entry> entries_;
-  /// The date of the latest row that starts after noon.
-  std::optional<date::local_days> evening_day_;
+  /// The dates of the rows that start after noon.
+  std::set<date::local_days> evening_days_;
 };
 
 }  // namespace

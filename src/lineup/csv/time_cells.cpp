@@ -18,6 +18,7 @@ using std::chrono::seconds;
 constexpr std::size_t kMaxTimeCellSize = 80;
 /// Timetables write the small hours of a festival day as 24:00 to 29:59.
 constexpr int kMaxHour = 29;
+constexpr int kMaxUtcOffsetHour = 14;
 constexpr date::local_days kSpreadsheetEpoch{date::year(1899) / 12 / 30};
 constexpr std::array<std::string_view, 12> kMonthNames{
     "january", "february", "march",     "april",   "may",      "june",
@@ -122,6 +123,13 @@ std::optional<DateOrder> infer_date_order(std::string_view text) {
   return infer_order(split_date(text));
 }
 
+bool is_date_text(std::string_view text) {
+  if (text.size() > kMaxTimeCellSize) return false;
+  const DateTokens tokens = split_date(text);
+  const std::size_t min_number_count = tokens.month ? 1 : tokens.weekday ? 2 : 3;
+  return !tokens.has_unknown_word && tokens.numbers.size() >= min_number_count;
+}
+
 date::local_days parse_date_cell(std::string_view text, const DateContext& context) {
   const DateTokens tokens = split_date(text);
   const date::year_month_day day = assemble_date(tokens, text, context);
@@ -133,7 +141,7 @@ date::local_days parse_date_cell(std::string_view text, const DateContext& conte
 }
 
 TimeCell parse_time_cell(std::string_view text) {
-  static const std::regex kSerial(R"((0(?![.,]\d\d$)|\d{5})[.,](\d+))");
+  static const std::regex kSerial(R"((0(?=[.,](?![0-5]\d$))|\d{5})(?:[.,](\d+))?)");
   static const std::regex kTime(
       R"((?:(.*?\d.*?)(?:t|,? +(?:at +)?))?(\d\d?)(?:[:.h]?(\d\d)(?::(\d\d)(?:\.\d+)?)?)?)"
       R"( ?(?:([ap])\.?m\.?|(h|uhr))? ?(?:(z|utc)|([+-])(\d\d):?(\d\d))?)");
@@ -147,7 +155,8 @@ TimeCell parse_time_cell(std::string_view text) {
   const bool is_time = std::regex_match(cell, match, kTime) &&
                        (match[3].matched || match[5].matched || match[6].matched);
   if (!is_time || to_integer(match[2]) > (match[5].matched ? 12 : kMaxHour) ||
-      to_integer(match[3]) > 59 || to_integer(match[4]) > 59) {
+      to_integer(match[3]) > 59 || to_integer(match[4]) > 59 ||
+      to_integer(match[9]) > kMaxUtcOffsetHour) {
     throw_invalid_input("'{}' is not a time; write it as 21:30", text);
   }
   int hour = to_integer(match[2]);
@@ -172,14 +181,18 @@ seconds parse_length_cell(std::string_view text) {
          seconds(to_integer(match[3]));
 }
 
-std::pair<std::string, std::string> split_time_range(std::string_view text) {
-  static const std::regex kRange(
-      R"((\d\d?(?:[:.h]?\d\d)?( ?[ap]m)?) ?(?:-|–|—|to) ?(\d\d?(?:[:.h]?\d\d)?( ?[ap]m)?))");
+std::pair<std::string, std::string> split_time_range(std::string_view text,
+                                                     std::string_view end_text) {
+  static const std::regex kRange(R"(((?:.*\d.* )??\d\d?(?:[:.h]?\d\d)?( ?[ap]m)?) ?(?:-|–|—|to) ?)"
+                                 R"((\d\d?(?:[:.h]?\d\d)?( ?[ap]m)?))");
   const std::string cell = normalize_cell(text);
   std::smatch match;
-  if (!std::regex_match(cell, match, kRange)) return {std::string(text), ""};
+  if (!std::regex_match(cell, match, kRange)) return {std::string(text), std::string(end_text)};
   if (match[4].matched && !match[2].matched)
     throw_invalid_input("the start in '{}' needs its own am or pm", text);
+  // "16:30-04:00" with another end in `end_text` has a UTC offset.
+  if (!end_text.empty() && parse_time_cell(end_text).time != parse_time_cell(match[3].str()).time)
+    return {std::string(text), std::string(end_text)};
   return {match[1], match[3]};
 }
 

@@ -28,11 +28,15 @@ struct TimeCell {
 
 /// Returns the order of day and month that `text` proves, as 25/7/2027 does.
 std::optional<DateOrder> infer_date_order(std::string_view text);
+/// Returns true if `text` has the form of a date, whether or not that date exists.
+bool is_date_text(std::string_view text);
 date::local_days parse_date_cell(std::string_view text, const DateContext& context);
 TimeCell parse_time_cell(std::string_view text);
 /// Accepts minutes, `1:30` and `1h 30m`.
 std::chrono::seconds parse_length_cell(std::string_view text);
-/// Splits a cell such as "21:00 - 22:30". The second part is empty for any other cell.
-std::pair<std::string, std::string> split_time_range(std::string_view text);
+/// Returns the start and the end in a cell such as "21:00 - 22:30", or else `text` and `end_text`,
+/// which is the row's end cell.
+std::pair<std::string, std::string> split_time_range(std::string_view text,
+                                                     std::string_view end_text);
 
 }  // namespace ridgecast

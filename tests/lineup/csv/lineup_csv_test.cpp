@@ -63,6 +63,58 @@ TEST(LineupCsvTest, ContinuesAFestivalDayAfterMidnight) {
             "Main|B|2027-07-24 00:00|60;Main|A|2027-07-24 22:30|60;");
 }
 
+TEST(LineupCsvTest, ContinuesAFestivalDayAfterRowsOfAnotherDate) {
+  EXPECT_THAT(describe_rows(
+                  "Main;A;23 Jul;23:00;23:50\nMain;B;24 Jul;20:00;21:00\nMain;C;23 Jul;1:00;2:00"),
+              HasSubstr("Main|C|2027-07-24 00:00|60;"));
+}
+
+TEST(LineupCsvTest, DistinguishesARangeFromANegativeUtcOffset) {
+  for (const char* cells :
+       {"2027-07-23 21:30-23:00;", "23 Jul 21:30 - 23:00;", "21:30-23:00;23:00", "21:30-23:00;11pm",
+        "16:30-04:00;18:00-04:00", "2027-07-23 16:30-04:00;23:00",
+        "2027-07-23T16:30-04:00;2027-07-23T18:00-04:00"})
+    EXPECT_EQ(describe_rows(fmt::format("Main;A;23 Jul;{}", cells)), kExpectedSet) << cells;
+  EXPECT_EQ(describe_rows("Main;A;;2027-07-23T16:30-04:00;"), "Main|A|2027-07-23 20:30|60;");
+  EXPECT_THAT(describe_rows("Main;A;23 Jul;21:30-23:00;22:00"), HasSubstr("is not a time"));
+}
+
+TEST(LineupCsvTest, ReadsASetThatSpansAChangeOfTheClocks) {
+  EXPECT_EQ(describe_rows("Main;A;2027-10-31;01:30+01:00;01:15+00:00"),
+            "Main|A|2027-10-31 00:30|45;");
+  EXPECT_EQ(describe_rows("Main;A;2027-10-30;23:00;03:00"), "Main|A|2027-10-30 22:00|300;");
+  EXPECT_EQ(describe_rows("Main;A;2027-10-31;23:00;01:30"), "Main|A|2027-10-31 23:00|150;");
+}
+
+TEST(LineupCsvTest, IgnoresTheColumnsOfOtherActivities) {
+  for (const char* text :
+       {"Stage,Act,Date,Soundcheck start,Soundcheck end,Set start,Set end\n"
+        "Main,A,23 Jul,14:00,14:30,21:30,23:00",
+        "Stage,Act,Date,Doors time,Performance time,Length\nMain,A,23 Jul,14:00,21:30,90",
+        "Stage,Act,Date,Load-in start,On stage,Off stage\nMain,A,23 Jul,14:00,21:30,23:00",
+        "Stage,Act,Date,Start,Changeover (minutes),Set (mins)\nMain,A,23 Jul,21:30,15,90"})
+    EXPECT_EQ(describe_csv(text), kExpectedSet) << text;
+}
+
+TEST(LineupCsvTest, TakesALengthsUnitFromItsHeading) {
+  EXPECT_EQ(describe_csv("Stage,Act,Start,Duration (hours)\nMain,A,23 Jul 21:30,2"),
+            "Main|A|2027-07-23 20:30|120;");
+}
+
+TEST(LineupCsvTest, AppliesARowWithOnlyADateToTheRowsBelow) {
+  EXPECT_EQ(describe_rows("Main;A;22 Jul;TBC;\nFriday 23 July\n;A;;21:30;23:00"), kExpectedSet);
+}
+
+TEST(LineupCsvTest, ReadsRoundSerialNumbersAndAnUnconfirmedEnd) {
+  EXPECT_EQ(describe_rows("Main;A;46591;0.75;46592"), "Main|A|2027-07-23 17:00|360;");
+  EXPECT_EQ(describe_rows("Main;A;23 Jul;21:30;TBC"), "Main|A|2027-07-23 20:30|60;");
+}
+
+TEST(LineupCsvTest, RefusesAnUnquotedDelimiterInTheLastColumn) {
+  EXPECT_THAT(describe_csv("Stage,Start,Act\nMain,23 Jul 21:30,Ferns, Foxes"),
+              HasSubstr("line 2: 'Foxes' is in a column with no heading"));
+}
+
 TEST(LineupCsvTest, TakesTheOrderOfDayAndMonthFromTheFileOrTheOption) {
   const std::string row = "Main;A;3/7/2027;12:00;13:00\n";
   EXPECT_THAT(describe_rows(row), HasSubstr("line 2: '3/7/2027' may have the day or the month"));
