@@ -7,10 +7,14 @@
 #include "control/json.hpp"
 #include "lineup/csv/lineup_csv.hpp"
 #include "lineup_client.hpp"
+#include "media/codec/video_file_writer.hpp"
 #include "runtime/wall_clock.hpp"
 
 namespace ridgecast::cli {
 namespace {
+
+/// A version's date has a resolution of a second, and its last segment takes time to publish.
+constexpr Duration kRecordingTolerance = 3 * kSegmentDuration;
 
 /// Returns `text` as part of a file name that Linux, macOS and Windows accept.
 std::string to_file_name_part(std::string text, std::size_t max_size) {
@@ -39,28 +43,68 @@ std::string choose_file_name(const LineupSet& set, const LineupStage& stage,
   return name;
 }
 
-media::NameSelection select_set(control::Client& client, const LineupSet& set,
-                                const ndn::Name& feed) {
-  media::NameSelection selection;
-  for (const SetRecording& recording : locate_set(set, media::list_feed_versions(client, feed))) {
-    media::Selection part = media::select_version(client, recording.stream);
-    const SegmentNumber first = recording.start / kSegmentDuration;
-    const SegmentNumber end = (recording.end + kSegmentDuration - 1us) / kSegmentDuration;
-    part.is_end_unknown &= end > part.segments.get_end();
-    part.expired_count = std::min(part.segments.first, end) - std::min(part.segments.first, first);
-    part.requested_end = std::min(part.requested_end, end);
-    part.segments = part.segments.select_subrange(first, end);
-    if (part.segments.count > 0 || part.is_end_unknown) selection.parts.push_back(std::move(part));
+Duration get_unrecorded_time(const LineupSet& set, const media::NameSelection& selection) {
+  return set.end - set.start - media::sum_durations(selection.parts);
+}
+
+/// Selects the sets of one feed. It takes each version's inventory only once.
+class SetSelector {
+ public:
+  SetSelector(control::Client& client, ndn::Name feed, std::optional<std::string> coverage_error)
+      : client_(client), feed_(std::move(feed)), coverage_error_(std::move(coverage_error)) {}
+
+  /// The result has no parts if no recording is available.
+  media::NameSelection select_set(const LineupSet& set) {
+    const std::vector<StreamPtr> versions = media::list_feed_versions(client_, feed_);
+    media::NameSelection selection;
+    for (const SetRecording& recording : locate_set(set, versions)) {
+      const SegmentNumber first = recording.start / kSegmentDuration;
+      const SegmentNumber end = (recording.end + kSegmentDuration - 1us) / kSegmentDuration;
+      media::Selection part = select_version(recording.stream, end);
+      // A feed that is behind this host's clock has yet to publish the end of the set.
+      part.is_end_unknown |= recording.stream == versions.back() && part.stream->is_running_feed();
+      part.is_end_unknown &= end > part.segments.get_end();
+      part.expired_count =
+          std::min(part.segments.first, end) - std::min(part.segments.first, first);
+      part.requested_end = std::min(part.requested_end, end);
+      part.segments = part.segments.select_subrange(first, end);
+      if (part.segments.count > 0 || part.is_end_unknown)
+        selection.parts.push_back(std::move(part));
+    }
+    if (get_unrecorded_time(set, selection) > kRecordingTolerance) {
+      // The rest may be in a version that is not listed.
+      selection.coverage_error = coverage_error_;
+      selection.skipped_versions = media::list_untrusted_feed_versions(client_, feed_, 0);
+    }
+    return selection;
   }
-  if (selection.parts.empty()) throw Failure(ErrorCode::not_found, "no recording is available");
-  return selection;
+
+ private:
+  const media::Selection& select_version(const StreamPtr& stream, SegmentNumber end) {
+    media::Selection& selection = version_selections_[stream->id];
+    if (!selection.stream || (stream->is_running_feed() && selection.segments.get_end() < end))
+      selection = media::select_version(client_, stream);
+    return selection;
+  }
+
+  control::Client& client_;
+  ndn::Name feed_;
+  std::optional<std::string> coverage_error_;
+  std::map<StreamId, media::Selection> version_selections_;
+};
+
+/// A set grows when its end is corrected, or when a camera delivers a version late.
+void check_finished_file(const std::filesystem::path& path, const media::NameSelection& selection) {
+  const Duration file_duration = media::read_file_duration(path);
+  const Duration recorded_duration = media::sum_durations(selection.parts);
+  if (file_duration + kSegmentDuration / 2 >= recorded_duration) return;
+  throw_invalid_input("the file has {:.0f} s of the set's {:.0f} s; delete it, or pass --force",
+                      to_seconds(file_duration), to_seconds(recorded_duration));
 }
 
 }  // namespace
 
 void export_sets(const DownloadOptions& options) {
-  // A version's date has a resolution of a second, and its last segment takes time to publish.
-  constexpr Duration kRecordingTolerance = 3 * kSegmentDuration;
   control::Client client(options.socket_path);
   const auto coverage_error = client.check_directory_coverage(options.spare_pole_count);
   const Lineup lineup = fetch_lineup(client);
@@ -77,6 +121,7 @@ void export_sets(const DownloadOptions& options) {
     const auto feed = find_stage_feed(stage, feeds);
     if (!feed && prefix.empty())
       fmt::print(stderr, "Skipped {:?}: no feed matches it\n", stage.title);
+    SetSelector selector(client, feed.value_or(ndn::Name()), coverage_error);
     for (const LineupSet& set : stage.sets) {
       DownloadOptions file_options = options;
       file_options.video_path /=
@@ -85,24 +130,31 @@ void export_sets(const DownloadOptions& options) {
       const std::filesystem::path& path = file_options.video_path;
       if (!feed || !prefix.is_prefix_of(*feed) || set.end + kRecordingTolerance > read_wall_clock())
         continue;
-      if (exists(path) && !std::filesystem::exists(path.string() + ".partial") &&
-          options.replacement != media::Replacement::any_file) {
-        files.push_back({{"path", path}, {"act", set.act}, {"is_kept", true}});
-        continue;
-      }
       try {
-        const media::NameSelection selection = select_set(client, set, *feed);
+        const media::NameSelection selection = selector.select_set(set);
+        if (exists(path) && !std::filesystem::exists(path.string() + ".partial") &&
+            options.replacement != media::Replacement::any_file) {
+          check_finished_file(path, selection);
+          files.push_back({{"path", path}, {"act", set.act}, {"is_kept", true}});
+          continue;
+        }
+        std::ranges::for_each(selection.skipped_versions, print_skipped_version);
+        if (selection.parts.empty())
+          throw Failure(ErrorCode::not_found, "no recording is available");
         create_directories(options.video_path);
         const media::DownloadReport report = write_selections(selection, file_options, downloader);
         fmt::print(stderr, "{}\n", report.format_text(path));
-        const Duration unrecorded_time =
-            set.end - set.start - media::sum_durations(selection.parts);
+        const Duration unrecorded_time = get_unrecorded_time(set, selection);
         if (unrecorded_time > kRecordingTolerance)
           fmt::print(stderr, "warning: no recording covers {} s of that set\n",
                      unrecorded_time / 1s);
+        const bool is_file_complete = report.is_complete() && selection.has_all_versions();
         files.push_back(report.to_json());
-        files.back().update({{"path", path}, {"act", set.act}, {"is_kept", false}});
-        is_complete &= report.is_complete();
+        files.back().update({{"path", path},
+                             {"act", set.act},
+                             {"is_kept", false},
+                             {"is_complete", is_file_complete}});
+        is_complete &= is_file_complete;
       } catch (const Failure& failure) {
         if (failure.get_code() == ErrorCode::storage_failure) throw;
         fmt::print(stderr, "Skipped {}: {}\n", path.filename().string(), failure.what());

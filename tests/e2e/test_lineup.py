@@ -86,6 +86,40 @@ def test_the_page_follows_the_lineup_and_export_writes_each_set(site: Site, tmp_
     assert [file["is_kept"] for file in result["files"]] == [True]
 
 
+def test_export_reports_a_file_that_lacks_part_of_its_set(site: Site, tmp_path: Path) -> None:
+    festival = GatewaySite(site)
+    festival.start_camera()
+    festival.wait_for_segments(1)
+    origin: int = festival.describe_stream(FEED)["published_at"] - 2
+    directory = tmp_path / "sets"
+
+    def export_set(start: int, end: int, *options: object, expected_status: int) -> Any:
+        import_sets(festival.crew, [("A", origin + start, origin + end)], "--time-zone", TIME_ZONE)
+        wait_until(lambda: time.time() > origin + end + 7, "the end of the set")
+        return festival.crew.run_json(
+            *("export", "--sets", "--copy", "-o", directory, *options),
+            expected_status=expected_status,
+        )
+
+    festival.wait_for_segments(3)
+    export_set(0, 2, expected_status=0)
+    (path,) = directory.iterdir()
+    content = path.read_bytes()
+    assert export_set(0, 2, expected_status=0)["files"][0]["is_kept"]
+    (failure,) = export_set(0, 4, expected_status=3)["failures"]
+    assert "the file has 2 s of the set's 4 s" in failure["message"]
+    assert path.read_bytes() == content
+
+    # Three poles that have never been seen may store a version that shows the first minute.
+    for index in range(3):
+        site.issue_key("pole", f"unseen-{index}")
+    festival.crew.stop()
+    site.start()
+    (file,) = export_set(-60, 4, expected_status=3)["files"]
+    assert not file["is_complete"]
+    assert Path(file["path"] + ".partial").is_dir()
+
+
 def test_a_bad_import_names_its_cause_and_changes_nothing(site: Site, tmp_path: Path) -> None:
     pole = site.add_pole()
     url = pole.enable_gateway()

@@ -78,6 +78,14 @@ const char* get_container_name(const std::filesystem::path& path) {
   throw_invalid_input("the output file {} must end in .mp4, .mkv or .webm", path.string());
 }
 
+Duration read_file_duration(const std::filesystem::path& path) {
+  AVFormatContext* context = nullptr;
+  if (avformat_open_input(&context, ("file:" + path.string()).c_str(), nullptr, nullptr) < 0)
+    return {};
+  const FfmpegPtr<AVFormatContext, avformat_close_input> input(context);
+  return Duration(std::max<std::int64_t>(input->duration, 0));
+}
+
 FrameSize measure_frame_size(std::span<const Bytes> payloads) {
   constexpr const char* kAction = "measure a picture";
   av_log_set_level(AV_LOG_QUIET);

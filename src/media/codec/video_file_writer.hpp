@@ -15,6 +15,9 @@ const char* get_container_name(const std::filesystem::path& path);
 /// Returns the picture size of the segment that consists of the layers in `payloads`.
 FrameSize measure_frame_size(std::span<const Bytes> payloads);
 
+/// Returns the duration in the header of the video file at `path`, or 0 if it has none.
+Duration read_file_duration(const std::filesystem::path& path);
+
 enum class VideoEncoding {
   /// Re-encoded to one layer: H.264 and AAC in MP4, H.264 and Opus in Matroska, VP9 and Opus in
   /// WebM.
