@@ -111,10 +111,11 @@ void enrol_device(const EnrolOptions& options) {
        {"certificate", certificate_path},
        {"id", identity.get_id()},
        {"not_after", identity.certificate->not_after}},
-      fmt::format("{}\nScan the code with the device, on the site's Wi-Fi. It holds a private key: "
-                  "show it to nobody else.\nIt is valid until {}. To end it sooner, run "
-                  "'ridgecast revoke {}'.",
-                  text, format_time(identity.certificate->not_after), certificate_path.string()));
+      fmt::format(
+          "{}\nScan the code with the device, on the site's Wi-Fi. It holds a private key: "
+          "show it to nobody else.\nIt is valid until 'ridgecast set-time' is run after {}. "
+          "To end it sooner, run 'ridgecast revoke {}'.",
+          text, format_time(identity.certificate->not_after), certificate_path.string()));
 }
 
 }  // namespace

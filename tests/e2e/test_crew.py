@@ -1,13 +1,15 @@
 """The replay desk and the safety form, in Chromium over HTTPS, two hops from the viewers."""
 
 import base64
+import time
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 import pytest
 
-from browser import DESKTOP, PHONE, open_page
+from browser import DESKTOP, PHONE, WEB_ROOT, open_page
+from certificates import expire_certificate_now
 from crew_site import TABLET, Device, click_button, revoke_device, start_crew_site
 from gateway_site import FEED, GatewaySite
 from mesh import Node, Site
@@ -187,6 +189,26 @@ def test_cut_last_includes_the_segment_that_is_being_captured(
     cut = festival.crew.run_json("cut", FEED, "/hartwell/replay/last", "--last", 6)["stream"]
     assert cut["duration"] == 6
     assert cut["cut"]["first_segment"] + cut["segment_count"] > previous_count + 1
+
+
+def test_a_credential_expires_with_site_time(site: Site) -> None:
+    pole = site.add_pole()
+    pole.enable_gateway(web_root=WEB_ROOT)
+    site.start()
+    officer = Device(pole, "officer", "--safety")
+    certificate_path, key_path = (
+        site.key_directory / name for name in ("officer.cert", "site.key")
+    )
+    expire_certificate_now(certificate_path, key_path)
+    officer.certificate = "".join(certificate_path.read_text().split())
+    expiry_time = time.time()
+    wait_until(lambda: time.time() > expiry_time + 1, "the end of the certificate")
+    assert "result" in officer.call_pole("announce", text="Before")
+    pole.run_command("set-time", "--key", key_path)
+    assert officer.get_error("announce", text="After") == "the credential 'officer' has expired"
+    pole.kill()
+    site.start()
+    assert officer.get_error("identify") == "the credential 'officer' has expired"
 
 
 def test_a_reader_decodes_the_enrolment_code(site: Site, tmp_path: Path) -> None:
