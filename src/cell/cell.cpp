@@ -220,6 +220,11 @@ void Cell::offer_move(const Client& client) {
     environment_.counters.increment("cell.move_requests");
     face_.get_device().request_station_move(*viewer->station, move.candidates);
   }
+  if (move.is_renewal) {
+    environment_.counters.increment("cell.renewal_requests");
+    if (const std::optional<AccessPointId> own_id = face_.get_device().get_access_point_id())
+      face_.get_device().request_station_move(*viewer->station, std::vector{*own_id});
+  }
   if (move.is_forced && stations_.try_record_disassociation(*viewer->station, now)) {
     forced_moves_.emplace_back(*viewer->station, now + kTuning.move_timeout);
     move_timer_.start_no_later_than(forced_moves_.front().second);
@@ -286,8 +291,13 @@ bool Cell::needs_channel_pause() const {
          balancer_.has_neighbor_on_channel(face_.get_properties().channel_id);
 }
 
-void Cell::enforce_moves() {
+void Cell::record_disassociation() {
   environment_.counters.increment("cell.disassociations");
+  disassociations_.record_event(environment_.now());
+}
+
+void Cell::enforce_moves() {
+  record_disassociation();
   disassociate_station(forced_moves_.front().first);
   forced_moves_.pop_front();
   if (!forced_moves_.empty()) move_timer_.start_at(forced_moves_.front().second);
@@ -301,7 +311,7 @@ bool Cell::try_turn_away(LinkAddress station, bool is_playing, double min_load) 
                                min_load, now) <= 0 ||
       !stations_.try_record_disassociation(station, now))
     return false;
-  environment_.counters.increment("cell.disassociations");
+  record_disassociation();
   disassociate_station(station);
   return true;
 }
@@ -312,7 +322,7 @@ bool Cell::try_move_refused_station(LinkAddress station) {
       !balancer_.has_neighbor_with_capacity(now) ||
       !stations_.try_record_disassociation(station, now, /*may_repeat=*/true))
     return false;
-  environment_.counters.increment("cell.disassociations");
+  record_disassociation();
   disassociate_station(station);
   return true;
 }
@@ -330,6 +340,14 @@ CellLoad Cell::get_load() {
   };
   return {add_viewers(arrivals.playing_count), add_viewers(totals.waiting_count + arrivals.count),
           compute_load(totals.byte_rate) - compute_load(totals.min_byte_rate)};
+}
+
+double Cell::forecast_load() {
+  const double byte_rate =
+      disassociations_.get_count(environment_.now()) * kTuning.expected_byte_rate;
+  const CellLoad load = get_load();
+  return std::min(load.potential, load.current + kTuning.max_forecast_growth) +
+         compute_load(byte_rate) - compute_load(0);
 }
 
 std::size_t Cell::count_browsers() const {

@@ -88,6 +88,9 @@ class Cell {
 
   Face& get_face() { return face_; }
   CellLoad get_load();
+  /// Returns the current load plus that of some idle pages, and of the phones which this pole has
+  /// disassociated lately. They avoid it only for a while, and then return together.
+  double forecast_load();
   std::size_t count_browsers() const;
   /// Returns the bytes a second of the admitted browsers' thinned base layers, as admission counts
   /// them.
@@ -133,6 +136,7 @@ class Cell {
   /// second time, because the phone's other poles may have been full only during a burst.
   bool try_move_refused_station(LinkAddress station);
   void disassociate_station(LinkAddress station);
+  void record_disassociation();
   void enforce_moves();
 
   Environment& environment_;
@@ -156,6 +160,7 @@ class Cell {
   double mean_transfer_seconds_ = 0;
   TimePoint arrivals_until_ = TimePoint::min();
   DecayingCount starts_{kTuning.viewer_timeout};
+  DecayingCount disassociations_{kTuning.memory_time};
   TimePoint starved_until_ = TimePoint::min();
   /// See find_thinning_start().
   TimePoint thinning_start_ = TimePoint::max();

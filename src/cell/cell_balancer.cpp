@@ -74,6 +74,18 @@ double CellBalancer::compute_shared_load(std::uint16_t channel_id, double starva
 
 Move CellBalancer::choose_move(CellLoad load, MoveSubject phone, Random& random,
                                TimePoint now) const {
+  Move move = choose_departure(load, phone, random, now);
+  const auto previous =
+      phone.previous_pole ? neighbors_.find(*phone.previous_pole) : neighbors_.end();
+  move.is_renewal = move.candidates.empty() && !move.is_forced && previous != neighbors_.end() &&
+                    now < previous->second.expiry &&
+                    previous->second.load.potential > kTuning.steering_load &&
+                    random.draw_fraction() < kTuning.renewal_probability;
+  return move;
+}
+
+Move CellBalancer::choose_departure(CellLoad load, MoveSubject phone, Random& random,
+                                    TimePoint now) const {
   const bool is_playing = phone.is_playing;
   const double own_load = select_load(load, is_playing);
   const double min_load = is_playing ? kTuning.playing_steering_load : kTuning.steering_load;

@@ -13,6 +13,8 @@ struct Move {
   std::vector<AccessPointId> candidates;
   /// Disassociate the phone if it ignores the request.
   bool is_forced = false;
+  /// Send a request that names this pole, so that the phone does not return to its previous one.
+  bool is_renewal = false;
 };
 
 /// What a pole knows of a phone that it might move.
@@ -56,6 +58,8 @@ class CellBalancer {
   double compute_shared_load(std::uint16_t channel_id, double starvation, TimePoint now) const;
 
  private:
+  Move choose_departure(CellLoad load, MoveSubject phone, Random& random, TimePoint now) const;
+
   struct NeighborCell {
     AccessPointId access_point;
     CellLoad load;

@@ -61,6 +61,12 @@ struct Tuning {
   /// phones have a known way back, so those are disassociated with the higher gain.
   double request_gain = 3;
   double disassociation_gain = 0.75;
+  /// A phone follows a request for about a minute, and a crowd that was moved together would return
+  /// together. So at each opportunity, a phone from a busy neighbour is asked to stay with this
+  /// probability (journal/adaptive-delay.md).
+  double renewal_probability = 0.1;
+  /// Live delays allow for this much more load, if the open pages could add it.
+  double max_forecast_growth = 0.3;
   /// A transfer is slow once it has taken this long, and this many times as long as the usual one.
   /// TCP's timeouts after a few fades can too, so with no neighbour on the channel the time
   /// doubles.

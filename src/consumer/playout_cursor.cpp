@@ -57,8 +57,8 @@ void PlayoutCursor::restart_at(SegmentNumber segment, TimePoint start_at) {
   skip_count_ = 0;
 }
 
-void PlayoutCursor::record_delivery(StreamId stream, TimePoint now) {
-  buffer_end_ = paused_at_.value_or(now) + get_time_until_due(now) + kSegmentDuration;
+void PlayoutCursor::record_delivery(StreamId stream, TimePoint now, SegmentPlayback playback) {
+  buffer_end_ = paused_at_.value_or(now) + get_time_until_due(now) + playback.get_play_time();
   next_segment_ = resume_segments_[stream] = get_next_segment() + 1;
   has_started_ = true;
   is_jump_ = false;
@@ -128,9 +128,24 @@ StartWindow PlayoutCursor::choose_start_window(const LiveFeed& feed, std::int64_
 
 Duration PlayoutCursor::compute_hold_time(const LiveFeed& feed, TimePoint now) const {
   if (has_started_) return std::max(hold_end_ - now, 0us);
-  // The start window covers what long bursts add.
-  const Duration target_delay = compute_target_delay({.transit_time = feed.path.transit_time});
-  return std::max(target_delay - compute_delay(feed, now), 0us);
+  const Duration min_delay = is_fast_path(feed.path) ? target_.min_delay : target_.delay;
+  return std::max(min_delay - compute_delay(feed, now), 0us);
+}
+
+Duration PlayoutCursor::compute_start_offset(const LiveFeed& feed, TimePoint now) const {
+  if (has_started_ || !is_fast_path(feed.path)) return 0s;
+  return std::clamp(compute_delay(feed, now) - target_.delay, 0us,
+                    kSegmentDuration - target_.start_wait);
+}
+
+double PlayoutCursor::choose_playback_rate(const LiveFeed& feed, Duration start_offset,
+                                           TimePoint now) const {
+  const Duration excess = compute_delay(feed, now) - start_offset - compute_target_delay(feed.path);
+  if (excess < -kConsumerTuning.max_delay_deficit) return SegmentPlayback::kMinRate;
+  // A delay that a slow path has forced on the viewer is likely to be needed again.
+  const bool is_delay_retained = !is_fast_path(feed.path) || max_delay_ > target_.max_delay;
+  return excess > kConsumerTuning.max_delay_excess && !is_delay_retained ? SegmentPlayback::kMaxRate
+                                                                         : 1;
 }
 
 void PlayoutCursor::hold_playback(Duration hold_time, Duration max_wait, TimePoint now) {

@@ -52,6 +52,8 @@ class PlayoutCursor {
   explicit PlayoutCursor(PlayoutTarget target) : target_(target), max_delay_(target.max_delay) {}
 
   const PlayoutTarget& get_target() const { return target_; }
+  /// `target.max_delay` must be that of the constructor's target.
+  void set_target(const PlayoutTarget& target) { target_ = target; }
 
   // The position.
 
@@ -74,7 +76,7 @@ class PlayoutCursor {
   /// The viewer got its earlier segments elsewhere.
   void mark_started() { has_started_ = true; }
   /// Adds the next segment, which belongs to `stream`, to the buffer.
-  void record_delivery(StreamId stream, TimePoint now);
+  void record_delivery(StreamId stream, TimePoint now, SegmentPlayback playback = {});
 
   // The buffer.
 
@@ -101,10 +103,16 @@ class PlayoutCursor {
   /// Returns when to play `segment`, for a viewer who has waited since `requested_at`.
   StartWindow choose_start_window(const LiveFeed& feed, std::int64_t segment,
                                   TimePoint requested_at, Random& random) const;
-  /// Returns how long playback should yet wait for the target delay.
+  /// Returns how long playback should yet wait for the target's `min_delay`.
   Duration compute_hold_time(const LiveFeed& feed, TimePoint now) const;
   /// The first segment plays after `hold_time`, but within `max_wait` of the viewer's request.
   void hold_playback(Duration hold_time, Duration max_wait, TimePoint now);
+
+  /// Returns how much of a first segment to omit so that it plays at the target delay.
+  Duration compute_start_offset(const LiveFeed& feed, TimePoint now) const;
+  /// Returns the rate of the next segment that moves the delay towards the target, if it starts at
+  /// `start_offset`.
+  double choose_playback_rate(const LiveFeed& feed, Duration start_offset, TimePoint now) const;
 
   // The delay limit.
 

@@ -28,6 +28,10 @@ struct ConsumerTuning {
   /// The longest that a slow path takes for a segment. More frequent skips would abandon each one.
   Duration backlog_timeout = 6s;
 
+  /// Within these distances of its target delay, a viewer plays in real time.
+  Duration max_delay_deficit = 100ms;
+  Duration max_delay_excess = 200ms;
+
   // Fetches and playout.
 
   /// A live request then reaches the camera before its segment is published.

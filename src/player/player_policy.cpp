@@ -4,7 +4,6 @@ namespace ridgecast::player {
 namespace {
 
 // journal/page-channel.md has the measurements behind these constants.
-constexpr Milliseconds kSegmentTime = 2000;
 /// A page is not told that its phone has moved to another pole, which resets the connection only
 /// when the page sends on it. So an idle, paused or refused page pings this often, which lets an
 /// announcement arrive within 5 s.
@@ -16,18 +15,24 @@ constexpr Milliseconds kIdlePingPeriod = 4000;
 constexpr Milliseconds kReconnectionTime = 1300;
 constexpr Milliseconds kMinSilence = 2400;
 constexpr Milliseconds kMaxSilence = 3000;
-/// A page with no first segment pings after this much, since its pole may have sent it away.
+/// A page with no first segment, or with a part of one, pings after this much, since its pole may
+/// have sent it away.
 constexpr Milliseconds kStartSilence = 600;
 /// The kernel repeats a lost SYN only after 1 s and backs off further, so a page that needs video
 /// opens a new connection after a quarter of its buffer, within these limits.
 constexpr Milliseconds kMinReplyTimeout = 400;
 constexpr Milliseconds kMaxReplyTimeout = 1000;
+/// These replace kMinSilence and kMinReplyTimeout while the pole's radio has airtime to spare.
+constexpr Milliseconds kIdleRadioSilence = 500;
+constexpr Milliseconds kIdleRadioReplyTimeout = 250;
 /// Browsers delay a WebSocket after failed ones: Chromium by up to 80 ms after this many, and by up
 /// to 5 s after 16. They do not count other requests, so further failures are left to probes. These
 /// cannot bridge a silence, in which they would fill Chromium's pool of six connections.
 constexpr int kMaxAttemptCount = 10;
 /// A stored copy plays if the pole has sent nothing better by the time that this much is buffered.
 constexpr Milliseconds kCopyReserve = 400;
+/// A fallback is in memory, so it can wait longer.
+constexpr Milliseconds kFallbackReserve = 200;
 /// The pole's model of the buffer may be wrong by this much.
 constexpr Milliseconds kMaxBufferError = 500;
 /// If a segment is still late after this many discards, the link is too slow for the delay limit.
@@ -60,6 +65,7 @@ void PlayerPolicy::begin_request(ViewerState state, Milliseconds now) {
   set_state(state, now);
   start_at_ = live_origin_ = kNever;
   discard_count_ = 0;
+  fallback_segment_ = kDefaultSegment;
   is_refused_ = has_ended_ = false;
   is_subscription_due_ = true;
 }
@@ -101,6 +107,12 @@ void PlayerPolicy::on_message(Milliseconds now) {
   meter_.on_message();
   heard_at_ = now;
   unanswered_since_ = kNever;
+  is_receiving_ = false;
+}
+
+void PlayerPolicy::on_part(Milliseconds now) {
+  on_message(now);
+  is_receiving_ = true;
 }
 
 bool PlayerPolicy::try_accept_segment(Milliseconds now, const SegmentTiming& timing) {
@@ -129,16 +141,18 @@ bool PlayerPolicy::try_accept_segment(Milliseconds now, const SegmentTiming& tim
   return false;
 }
 
-void PlayerPolicy::on_segment(Milliseconds now, int number, bool is_jump, Milliseconds start_time) {
+void PlayerPolicy::on_segment(Milliseconds now, int number, bool is_jump, Milliseconds start_time,
+                              Milliseconds play_time) {
   if (state_ == ViewerState::idle) return;
-  is_refused_ = false;
+  is_refused_ = is_receiving_ = false;
   is_paced_ = state_ != ViewerState::starting && now > segment_received_at_ + kMinSilence / 2;
   segment_received_at_ = now;
   if (is_jump && next_segment_ != kDefaultSegment && number > next_segment_)
     meter_.record_skip((number - next_segment_) * kSegmentTime);
   next_segment_ = number + 1;
+  fallback_segment_ = kDefaultSegment;
   if (state_ == ViewerState::paused) {
-    buffer_end_ = (is_jump ? changed_at_ : buffer_end_) + kSegmentTime;
+    buffer_end_ = (is_jump ? changed_at_ : buffer_end_) + play_time;
     return;
   }
   if (state_ == ViewerState::starting) {
@@ -151,7 +165,7 @@ void PlayerPolicy::on_segment(Milliseconds now, int number, bool is_jump, Millis
     is_status_due_ = true;
   }
   const bool is_replaced = is_jump && state_ != ViewerState::starting;
-  buffer_end_ = (is_replaced ? now : get_max(buffer_end_, now)) + kSegmentTime;
+  buffer_end_ = (is_replaced ? now : get_max(buffer_end_, now)) + play_time;
 }
 
 Action PlayerPolicy::poll_action(Milliseconds now, bool has_next_copy) {
@@ -170,7 +184,9 @@ Action PlayerPolicy::poll_playback(Milliseconds now, bool has_next_copy) {
   }
   if (state_ == ViewerState::paused) return Action::none;
   const bool is_empty = state_ == ViewerState::starting && start_at_ == kNever;
-  if (has_next_copy && is_due(now, buffer_end_ + (is_empty ? kCopyReserve : -kCopyReserve))) {
+  const Milliseconds reserve = has_next_copy ? kCopyReserve : kFallbackReserve;
+  if ((has_next_copy || has_fallback()) &&
+      is_due(now, buffer_end_ + (is_empty ? reserve : -reserve))) {
     // The pole then continues after the copy.
     ++request_id_;
     is_subscription_due_ = true;
@@ -250,6 +266,10 @@ Milliseconds PlayerPolicy::get_ping_time() const {
   if (!is_waiting_for_video()) return get_max(heard_at_, sent_at_) + kIdlePingPeriod;
   if (state_ == ViewerState::starting && start_at_ == kNever)
     return heard_at_ + clamp((heard_at_ - changed_at_) / 2, kStartSilence, kMaxSilence);
+  if (!has_fallback() && (is_receiving_ || is_radio_idle_))
+    return clamp(buffer_end_ - kReconnectionTime,
+                 heard_at_ + (is_radio_idle_ ? kIdleRadioSilence : kStartSilence),
+                 heard_at_ + kMaxSilence);
   const Milliseconds last_chance = get_max(buffer_end_ - kReconnectionTime / 2,
                                            heard_at_ + (is_paced_ ? kMinSilence : kMinSilence / 2));
   return get_min(last_chance, clamp(buffer_end_ - kReconnectionTime, heard_at_ + kMinSilence,
@@ -258,8 +278,8 @@ Milliseconds PlayerPolicy::get_ping_time() const {
 
 Milliseconds PlayerPolicy::get_reply_timeout(Milliseconds now) const {
   if (!is_waiting_for_video()) return kMaxReplyTimeout;
-  return clamp((buffer_end_ - get_min(unanswered_since_, now)) / 4, kMinReplyTimeout,
-               kMaxReplyTimeout);
+  return clamp((buffer_end_ - get_min(unanswered_since_, now)) / 4,
+               is_radio_idle_ ? kIdleRadioReplyTimeout : kMinReplyTimeout, kMaxReplyTimeout);
 }
 
 }  // namespace ridgecast::player

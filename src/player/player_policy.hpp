@@ -8,12 +8,22 @@ namespace ridgecast::player {
 /// The segment number with which a page lets the pole choose where to start.
 inline constexpr int kDefaultSegment = -1;
 
+inline constexpr Milliseconds kSegmentTime = 2000;
+
 /// A page waits for the delay that its pole asks for only until this long after the tap.
 inline constexpr Milliseconds kMaxStartTime = 1500;
 
 /// A pole answers a page that needs no video only if it has sent it nothing for nearly this long.
 /// A reset reveals a roam just as well, and saves a third of a ping's airtime.
 inline constexpr Milliseconds kIdleAnswerTime = 15'000;
+
+/// Returns how much later than its pole's plan a page starts, if its first segment took
+/// `transfer_time`: the second may take as long. That time reduces the start offset and extends the
+/// hold.
+constexpr Milliseconds compute_slow_start_time(Milliseconds transfer_time) {
+  constexpr Milliseconds kUsualTransferTime = 400;
+  return transfer_time > kUsualTransferTime ? 2 * (transfer_time - kUsualTransferTime) : 0;
+}
 
 /// What a page tells its pole in every message.
 struct PlayerStatus {
@@ -51,7 +61,8 @@ enum class Action : unsigned char {
   send_subscription,
   /// Let the buffered segments play.
   start_playback,
-  /// Buffer the stored copy of get_status().next_segment, and call on_segment() for it.
+  /// Buffer the stored copy or the fallback of get_status().next_segment, and call on_segment() for
+  /// it.
   load_copy,
   /// Send a plain HTTP request, in place of any that is unanswered. See on_probe_answered().
   send_probe,
@@ -81,6 +92,8 @@ class PlayerPolicy {
   void on_probe_answered();
   /// Call it for every message on the open connection, before the functions below.
   void on_message(Milliseconds now);
+  /// Call it in place of on_message() for a segment's header and for each of its parts.
+  void on_part(Milliseconds now);
   /// Call it for each downloaded segment, before on_segment(). Returns false if the segment would
   /// begin live playback or end a stall beyond `timing.max_delay`: the caller discards it, and the
   /// page subscribes again.
@@ -90,7 +103,13 @@ class PlayerPolicy {
   /// Segment `number` is complete. With `is_jump`, it replaces all that is buffered. If playback
   /// has yet to start, it then waits for `start_time`: the arrival of the segment's header plus its
   /// hold time. A later segment can only shorten that wait.
-  void on_segment(Milliseconds now, int number, bool is_jump, Milliseconds start_time);
+  /// The segment lasts for `play_time`, which depends on its start offset and its playback rate.
+  void on_segment(Milliseconds now, int number, bool is_jump, Milliseconds start_time,
+                  Milliseconds play_time = kSegmentTime);
+  /// The caller keeps the base layer of segment `number` for Action::load_copy.
+  void on_fallback(int number) { fallback_segment_ = number; }
+  /// Takes the flag of a segment's header. On a busy radio, early pings would delay segments.
+  void set_radio_idle(bool is_idle) { is_radio_idle_ = is_idle; }
   /// The pole has asked for a copy that is no longer stored, so the subscription must start anew.
   void on_copy_missing() {
     ++request_id_;
@@ -126,6 +145,9 @@ class PlayerPolicy {
   /// Returns true from `time` on, and otherwise makes it a timeout.
   bool is_due(Milliseconds now, Milliseconds time);
   Milliseconds get_buffered_time(Milliseconds now) const;
+  bool has_fallback() const {
+    return fallback_segment_ != kDefaultSegment && fallback_segment_ == next_segment_;
+  }
   /// Returns true if playback depends on further messages from the pole.
   bool is_waiting_for_video() const;
   Milliseconds get_ping_time() const;
@@ -148,6 +170,10 @@ class PlayerPolicy {
   Milliseconds segment_received_at_ = 0;
   /// Segments arrive about as fast as they play, so a silence between two is no sign of a roam.
   bool is_paced_ = false;
+  /// The latest message was a part of a segment, so the next should follow at once.
+  bool is_receiving_ = false;
+  bool is_radio_idle_ = false;
+  int fallback_segment_ = kDefaultSegment;
   SessionMeter meter_;
 
   ViewerState reported_state_ = ViewerState::idle;

@@ -12,6 +12,7 @@ class CellBalancerTest : public testing::Test {
   struct MoveCounts {
     std::map<std::uint64_t, int> candidates;
     int disassociation_count = 0;
+    int renewal_count = 0;
   };
 
   void report_load(std::uint64_t address, CellLoad load, std::size_t departure_count = 0) {
@@ -25,6 +26,7 @@ class CellBalancerTest : public testing::Test {
       const Move move = balancer.choose_move(load, {is_playing, previous_pole}, random, now);
       EXPECT_LE(move.candidates.size(), kMaxMoveCandidates);
       counts.disassociation_count += move.is_forced ? 1 : 0;
+      counts.renewal_count += move.is_renewal ? 1 : 0;
       for (const AccessPointId& id : move.candidates)
         ++counts.candidates[static_cast<std::uint64_t>(id.address)];
     }
@@ -51,6 +53,14 @@ TEST_F(CellBalancerTest, DisassociatesNoPlayingPhoneThatMayChooseAFullPole) {
   EXPECT_EQ(count_moves({1, 1}, /*is_playing=*/true).disassociation_count, 0);
   EXPECT_GT(count_moves({1, 1}, /*is_playing=*/true, LinkAddress{1}).disassociation_count, 0);
   EXPECT_GT(count_moves({1, 1}, /*is_playing=*/false).disassociation_count, 0);
+}
+
+TEST_F(CellBalancerTest, AsksOnlyAPhoneFromABusyNeighborToStay) {
+  report_load(1, {0.8, 0.8});
+  report_load(2, {0.2, 0.2});
+  EXPECT_GT(count_moves({0.3, 0.3}, true, LinkAddress{1}).renewal_count, 500);
+  EXPECT_EQ(count_moves({0.3, 0.3}, true, LinkAddress{2}).renewal_count, 0);
+  EXPECT_EQ(count_moves({0.3, 0.3}, true).renewal_count, 0);
 }
 
 TEST_F(CellBalancerTest, KnowsTheChannelsOfItsNeighbors) {

@@ -75,16 +75,33 @@ TEST(PlayoutCursorTest, OnlyALongLagOnASlowPathIsRetained) {
   EXPECT_EQ(compute_limit({.transit_time = 2s}, 9s), kNodeTarget.max_delay);
 }
 
-TEST(PlayoutCursorTest, AHeldStartReachesTheTargetDelayPlusTheExcessTransitTime) {
+TEST(PlayoutCursorTest, PlaybackRatesReachTheTargetDelayPlusTheExcessTransitTime) {
   for (const auto& [transit_time, expected_delay] : {std::pair{100ms, 4500ms}, {2s, 5500ms}}) {
-    const LiveFeed feed{TimePoint{}, {.transit_time = transit_time}};
-    const TimePoint now{100'200ms};
-    PlayoutCursor cursor({.delay = 4500ms});
-    cursor.restart_at(cursor.choose_start_segment(feed, kAnySegment, now), now);
-    cursor.hold_playback(cursor.compute_hold_time(feed, now), 1500ms, now);
-    cursor.record_delivery(StreamId{}, now);
-    EXPECT_EQ(cursor.compute_delay(feed, now + 1s), expected_delay);
+    for (const Duration start_delay : {3s, 7s}) {
+      const LiveFeed feed{TimePoint{}, {.transit_time = transit_time}};
+      const TimePoint now{start_delay};
+      PlayoutCursor cursor({.delay = 4500ms});
+      cursor.restart_at(0, now);
+      for (int index = 0; index < 40; ++index)
+        cursor.record_delivery(StreamId{}, now,
+                               {.rate = cursor.choose_playback_rate(feed, 0s, now)});
+      EXPECT_THAT(cursor.compute_delay(feed, now) - expected_delay, AllOf(Ge(-100ms), Le(200ms)));
+      EXPECT_EQ(cursor.choose_playback_rate(feed, 0s, now), 1);
+    }
   }
+}
+
+TEST(PlayoutCursorTest, AStartIsHeldUntilTheMinimumDelayOrOmitsWhatExceedsTheTarget) {
+  const LiveFeed feed{TimePoint{}, {.transit_time = 100ms}};
+  PlayoutCursor cursor({.delay = 4s, .start_wait = 600ms, .min_delay = 3300ms});
+  cursor.restart_at(0, TimePoint{});
+  EXPECT_EQ(cursor.compute_hold_time(feed, TimePoint{2500ms}), 800ms);
+  EXPECT_EQ(cursor.compute_hold_time(feed, TimePoint{3500ms}), 0s);
+  EXPECT_EQ(cursor.compute_start_offset(feed, TimePoint{3500ms}), 0s);
+  EXPECT_EQ(cursor.compute_start_offset(feed, TimePoint{4700ms}), 700ms);
+  EXPECT_EQ(cursor.compute_start_offset(feed, TimePoint{7s}), 1400ms);
+  cursor.record_delivery(StreamId{}, TimePoint{7s});
+  EXPECT_EQ(cursor.compute_start_offset(feed, TimePoint{7s}), 0s);
 }
 
 TEST(PlayoutCursorTest, AJumpReplacesTheBufferAndAPauseKeepsIt) {

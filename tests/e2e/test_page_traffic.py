@@ -24,18 +24,20 @@ SEGMENT_S = 2
 MASKED_HEADER_SIZE = 6
 LONG_HEADER_SIZE = 4
 SEGMENT_PART_TYPE = 1
-# The simulated page opens at a random time, 5 to 15 s before its tap.
+# The simulated page opens at a random time, 5 to 15 s before its tap. Like the real one, it is
+# on a wire, where no dozing delays a message until the page pings early.
 SCENARIO = f"""
 duration_s = {15 + WATCHING_S}
 relays.grid = {{ columns = 3, rows = 1, spacing_m = 50 }}
 cameras = [{{ name = "/hartwell/live/main", position = [0, 10] }}]
 clips = [{{ name = "/hartwell/replay/goal", position = [10, 0], publish_at_s = 0, length_s = 8 }}]
+uplink = {{ position = [100, 0], mbps = 100, delay_ms = 1 }}
 
 [[audience]]
 name = "viewer"
 count = 1
 client = "browser"
-area = {{ center = [100, 5], radius_m = 1 }}
+area = "offsite"
 watch = ["/hartwell/live/main"]
 start_s = [15, 15]
 """

@@ -70,6 +70,43 @@ TEST_F(PlayerPolicyTest, ARefusedPagePingsAsOftenAsAnIdleOne) {
                                            TimedAction(8000, Action::send_status)));
 }
 
+TEST_F(PlayerPolicyTest, PlaysAFallbackJustBeforeItsBufferRunsOut) {
+  start_playing(1);
+  policy.on_fallback(1);
+  const int request_id = policy.get_status(now).request_id;
+  EXPECT_THAT(run_until(1900), testing::Contains(TimedAction(1800, Action::load_copy)));
+  EXPECT_EQ(policy.get_status(now).state, ViewerState::playing);
+  EXPECT_EQ(policy.get_status(now).next_segment, 2);
+  EXPECT_EQ(policy.get_status(now).request_id, request_id + 1);
+}
+
+TEST_F(PlayerPolicyTest, ASegmentReplacesItsFallback) {
+  start_playing(1);
+  policy.on_fallback(1);
+  policy.on_segment(now, 1, false, now);
+  EXPECT_THAT(run_until(5000),
+              testing::Not(testing::Contains(testing::Pair(testing::_, Action::load_copy))));
+}
+
+TEST_F(PlayerPolicyTest, PingsEarlyOnAnIdleRadio) {
+  start_playing(1);
+  policy.set_radio_idle(true);
+  EXPECT_THAT(run_until(1100), ElementsAre(TimedAction(700, Action::send_status),
+                                           TimedAction(1025, Action::open_connection)));
+}
+
+TEST_F(PlayerPolicyTest, PingsEarlyWhenATransferStops) {
+  start_playing(1);
+  policy.on_part(now);
+  EXPECT_THAT(run_until(1000), ElementsAre(TimedAction(700, Action::send_status)));
+}
+
+TEST_F(PlayerPolicyTest, ASegmentAddsItsPlayTimeToTheBuffer) {
+  start_playing(1);
+  policy.on_segment(now, 1, false, now, 2105);
+  EXPECT_EQ(policy.get_status(now).buffered_time, 4105);
+}
+
 TEST_F(PlayerPolicyTest, SendsNothingWhileSegmentsArriveOnTime) {
   start_playing(3);
   for (int segment = 3; segment < 30; ++segment) {

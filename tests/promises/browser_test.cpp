@@ -17,6 +17,15 @@ TEST_P(HttpViewerTest, GetsHighQualityOnAnIdleSite) {
     EXPECT_GE(std::ranges::max(session.playbacks, {}, &Playback::layer_count).layer_count, 3);
 }
 
+TEST(LiveDelayTest, AnIdleSitePlaysAllLayersAboutFourSecondsBehindTheCamera) {
+  const CheckResult result = simulate_and_check(build_ladder_plan("browser", "/site/live", ""));
+  expect_no_stall(result, 1600ms);
+  for (const Session& session : result.sessions) {
+    EXPECT_LT(session.playbacks.back().live_delay, 5s);
+    EXPECT_GE(session.playbacks.back().layer_count, 3);
+  }
+}
+
 TEST_P(HttpViewerTest, PlaysAClipWhosePublisherIsGone) {
   expect_no_stall(
       simulate_ladder("/site/clip", R"({ at_s = 15, action = "kill", target.role = "publisher" })"),

@@ -27,6 +27,8 @@ class ModelSink {
   #position = 0;
   #bufferEnd = 0;
   #advancedAt = 0;
+  /** The playback rate of each appended segment, by its number. */
+  #rates = new Map();
 
   async openStream() {}
   endStream() {}
@@ -42,9 +44,10 @@ class ModelSink {
     this.#bufferEnd = position - (position % SEGMENT_SECONDS);
   }
 
-  async appendSegment() {
+  async appendSegment(_, rate) {
     this.#advancePosition();
     this.startedAt ??= performance.now();
+    this.#rates.set(Math.round(this.#bufferEnd / SEGMENT_SECONDS), rate);
     this.#bufferEnd += SEGMENT_SECONDS;
   }
 
@@ -61,8 +64,10 @@ class ModelSink {
   #advancePosition() {
     const now = performance.now();
     const elapsedSeconds = this.startedAt === null ? 0 : (now - this.#advancedAt) / 1000;
-    const playedSeconds = Math.min(elapsedSeconds, Math.max(0, this.#bufferEnd - this.#position));
-    this.#position += playedSeconds;
+    const rate = this.#rates.get(Math.floor(this.#position / SEGMENT_SECONDS)) ?? 1;
+    const bufferedSeconds = Math.max(0, this.#bufferEnd - this.#position) / rate;
+    const playedSeconds = Math.min(elapsedSeconds, bufferedSeconds);
+    this.#position += playedSeconds * rate;
     this.frozenSeconds += elapsedSeconds - playedSeconds;
     this.#advancedAt = now;
   }

@@ -33,6 +33,9 @@ struct LiveEdgeTracker::Feed {
   std::optional<SegmentNumber> edge;
   TimePoint fresh_until;
   TimePoint queried_at;
+  /// The moving average of the layers' transit time, and its mean deviation.
+  Duration layer_transit_time = kTuning.default_layer_transit_time;
+  Duration layer_transit_deviation{};
   OperationHandle query;
   WaiterList<Waiter> waiters;
   Timer idle_timer;
@@ -72,6 +75,22 @@ void LiveEdgeTracker::record_arrival(SegmentKey key, std::optional<TimePoint> pu
   // A segment that an outage has delayed is no longer the newest.
   feed.fresh_until = std::min(environment_.now() + kSegmentDuration,
                               published_at.value_or(environment_.now()) + kTuning.max_edge_age);
+}
+
+void LiveEdgeTracker::record_layer_transit_time(StreamId stream, Duration elapsed) {
+  Feed* const found = acquire_feed(stream);
+  if (found == nullptr) return;
+  Feed& feed = *found;
+  const Duration error = std::min(elapsed, LivePath::kMaxTransitTime) - feed.layer_transit_time;
+  feed.layer_transit_time += error / 8;
+  feed.layer_transit_deviation += (std::chrono::abs(error) - feed.layer_transit_deviation) / 8;
+}
+
+Duration LiveEdgeTracker::estimate_layer_transit_time(StreamId stream) const {
+  const auto found = feeds_.find(stream);
+  if (found == feeds_.end()) return kTuning.default_layer_transit_time;
+  return found->second->layer_transit_time +
+         kTuning.layer_deviation_factor * found->second->layer_transit_deviation;
 }
 
 Duration LiveEdgeTracker::estimate_live_position(const StreamPtr& stream, SegmentNumber segment,

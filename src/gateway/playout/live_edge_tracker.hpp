@@ -17,6 +17,10 @@ class LiveEdgeTracker {
                                                Callback<SegmentNumber> on_done);
   /// Reports that the base layer of `key` has arrived.
   void record_arrival(SegmentKey key, std::optional<TimePoint> published_at);
+  /// Reports that all the fetched layers of one segment arrived `elapsed` after its publication.
+  void record_layer_transit_time(StreamId stream, Duration elapsed);
+  /// Returns a time that few such reports exceed.
+  Duration estimate_layer_transit_time(StreamId stream) const;
   /// Returns the stream time up to which the camera has captured by now, or zero unless `stream` is
   /// a running feed. `segment` exists. A player's live delay is the result minus its position.
   Duration estimate_live_position(const StreamPtr& stream, SegmentNumber segment,

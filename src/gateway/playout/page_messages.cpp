@@ -42,6 +42,7 @@ Subscription read_subscription(const Json& json) {
   subscription.accepts_sound_only = json.value("accepts_sound_only", false);
   subscription.is_sound_only = json.value("is_sound_only", false);
   subscription.accepts_thinned = json.value("accepts_thinned", false);
+  subscription.accepts_fallback = json.value("accepts_fallback", false);
   if (json.contains("copies")) {
     const Json& copies = json["copies"];
     subscription.copies = {
@@ -63,6 +64,7 @@ Json write_subscription(const Subscription& subscription) {
   if (subscription.accepts_sound_only) json["accepts_sound_only"] = true;
   if (subscription.is_sound_only) json["is_sound_only"] = true;
   if (subscription.accepts_thinned) json["accepts_thinned"] = true;
+  if (subscription.accepts_fallback) json["accepts_fallback"] = true;
   if (const StoredCopies& copies = subscription.copies; !copies.layer_counts.empty())
     json["copies"] = {
         {"id", copies.stream}, {"first", copies.first}, {"layers", copies.layer_counts}};
@@ -158,10 +160,14 @@ std::string encode_pole_message(const StreamMessage& message) {
 
 std::string encode_pole_message(const SegmentMessage& message) {
   return fmt::format(R"({{"type":"segment","request":{},"number":{},"layers":{},"size":{},)"
-                     R"("live_ms":{},"is_jump":{},"hold_ms":{},"max_delay_ms":{}{}}})",
+                     R"("live_ms":{},"is_jump":{},"hold_ms":{},"max_delay_ms":{},)"
+                     R"("offset_ms":{},"rate":{}{}{}{}}})",
                      message.request_id, message.number, message.layer_count, message.size,
                      message.live_position / 1ms, message.is_jump, message.hold_time / 1ms,
-                     message.max_delay / 1ms, message.is_thinned ? R"(,"is_thinned":true)" : "");
+                     message.max_delay / 1ms, message.playback.start_offset / 1ms,
+                     message.playback.rate, message.is_radio_idle ? R"(,"is_radio_idle":true)" : "",
+                     message.is_fallback ? R"(,"is_fallback":true)" : "",
+                     message.is_thinned ? R"(,"is_thinned":true)" : "");
 }
 
 std::string encode_pole_message(const EndMessage& message) {

@@ -2,7 +2,7 @@
 
 #include <nlohmann/json_fwd.hpp>
 
-#include "content/stream.hpp"
+#include "content/playout_target.hpp"
 #include "player/player_policy.hpp"
 
 /// The text messages on a page's channel, which are JSON objects; docs/page-channel.md defines
@@ -49,6 +49,8 @@ struct Subscription {
   bool accepts_sound_only = false;
   bool is_sound_only = false;
   bool accepts_thinned = false;
+  /// See SegmentMessage::is_fallback.
+  bool accepts_fallback = false;
   StoredCopies copies;
 };
 
@@ -96,6 +98,11 @@ struct SegmentMessage {
   Duration max_delay{};
   /// The segment is a thinned base layer, which the page must not store.
   bool is_thinned = false;
+  SegmentPlayback playback;
+  /// The radio has airtime to spare, so the page may ping early.
+  bool is_radio_idle = false;
+  /// The page keeps this base layer, and plays it only if the segment does not follow in time.
+  bool is_fallback = false;
 };
 
 /// The last segment has been sent.

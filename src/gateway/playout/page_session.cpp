@@ -79,6 +79,9 @@ void PageSession::on_text(std::string_view text) {
   if (needs_answer) asked_at_ = now;
   if (!client_) return;
   context.cell->record_page(*client_, /*is_waiting=*/!is_inactive);
+  if (!was_watching &&
+      (state_ == player::ViewerState::playing || state_ == player::ViewerState::stalled))
+    context.roaming_margin.record_arrival(from_milliseconds(message->status.waited_time), now);
   if (!was_watching && from_milliseconds(message->status.waited_time) > kSegmentDuration)
     context.cell->record_stalled_page(*client_);
   // A page that has just stopped watching is about to tap something else.
@@ -137,7 +140,8 @@ void PageSession::on_catalog_timer() {
   send_catalog();
 }
 
-PageService::PageService(Node& node, PlayerService& players, PlayoutTarget live_target)
+PageService::PageService(Node& node, PlayerService& players,
+                         std::optional<Duration> fixed_live_delay)
     : node_(node),
       context_{node.get_environment(),
                node.get_consumer(),
@@ -147,7 +151,8 @@ PageService::PageService(Node& node, PlayerService& players, PlayoutTarget live_
                players,
                node.get_cell(),
                std::bind_front(is_reachable, std::ref(node)),
-               live_target},
+               roaming_margin_,
+               fixed_live_delay},
       // The other pages get the change with their next message or timer, which spreads its airtime.
       catalog_(context_.environment.scheduler, node.get_directory(), context_.is_reachable,
                [this] {

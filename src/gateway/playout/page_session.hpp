@@ -61,7 +61,7 @@ class PageSession : public WaiterHook {
 class PageService {
  public:
   /// `node` and `players` outlive the service, which outlives its sessions.
-  PageService(Node& node, PlayerService& players, PlayoutTarget live_target = {});
+  PageService(Node& node, PlayerService& players, std::optional<Duration> fixed_live_delay = {});
   ~PageService();
 
  private:
@@ -72,6 +72,7 @@ class PageService {
   void check_catalog();
 
   Node& node_;
+  RoamingMargin roaming_margin_;
   PageContext context_;
   CatalogFeed catalog_;
   WaiterList<PageSession> sessions_;

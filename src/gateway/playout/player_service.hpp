@@ -31,6 +31,11 @@ class PlayerService {
   /// at once, or exceeds a few frames, must wait in it.
   virtual ResponseQueue* get_response_queue() = 0;
   virtual LiveEdgeTracker& get_live_edges() = 0;
+  /// Returns the base layer of `key`, if it has arrived for a request that waits for further
+  /// layers.
+  virtual std::optional<Segment> find_base_layer(SegmentKey /*key*/) const { return std::nullopt; }
+  /// Returns how long the access radio takes to send a segment before `key` to all of its viewers.
+  virtual Duration estimate_burst_time(SegmentKey /*key*/) { return 0s; }
   /// Returns how many layers of `stream` a viewer here can expect.
   virtual unsigned estimate_layer_count(const StreamPtr& stream) = 0;
 };

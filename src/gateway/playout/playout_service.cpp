@@ -66,6 +66,13 @@ class PlayoutService::SharedFetch {
   bool is_running_or_complete() const { return is_running() || result_.has_value(); }
   const Result<Segment>& get_result() const { return result_; }
 
+  /// Returns the payload bytes that all waiters together have got.
+  std::size_t get_supplied_bytes() const { return supplied_bytes_; }
+  void record_supply(const Segment& segment) {
+    for (std::size_t layer = 0; layer < segment.layers.size(); ++layer)
+      supplied_bytes_ += segment.manifest->layers[layer].payload_size;
+  }
+
   void add_waiter(Waiter& waiter) {
     waiters_.push_back(waiter);
     waiter.on_fetch_changed();
@@ -92,6 +99,7 @@ class PlayoutService::SharedFetch {
           if (!result) requested_layer_count_ = 0;
           expiry_timer_.start_after(result ? kTuning.retention_period : 0s);
           store_result(std::move(result));
+          record_layer_transit_time();
         });
   }
 
@@ -102,8 +110,20 @@ class PlayoutService::SharedFetch {
       service_.live_edges_.record_arrival(key, service_.transport_.estimate_publication_time(key));
     if (!result_ || (result && result->layers.size() > result_->layers.size())) {
       result_ = std::move(result);
+      progressed_at_ = service_.environment_.now();
     }
     for (Waiter& waiter : waiters_) waiter.on_fetch_changed();
+  }
+
+  void record_layer_transit_time() {
+    const auto published_at =
+        service_.transport_.estimate_publication_time({stream_->id, segment_});
+    // A later request measures the path only from then on.
+    if (!result_ || !published_at || requested_at_ >= *published_at) return;
+    const bool has_all_layers = result_->layers.size() == stream_->layer_kbps.size();
+    service_.live_edges_.record_layer_transit_time(
+        stream_->id,
+        progressed_at_ - *published_at + (has_all_layers ? 0s : kTuning.next_layer_time));
   }
 
   void remove_from_service() {
@@ -117,6 +137,9 @@ class PlayoutService::SharedFetch {
   SegmentNumber segment_;
   unsigned requested_layer_count_ = 0;
   TimePoint requested_at_;
+  /// When `result_` last gained a layer.
+  TimePoint progressed_at_;
+  std::size_t supplied_bytes_ = 0;
   Result<Segment> result_;
   OperationHandle operation_;
   WaiterList<Waiter> waiters_;
@@ -135,9 +158,11 @@ void PlayoutService::Waiter::on_fetch_changed() {
 void PlayoutService::Waiter::finish_request() {
   unlink();
   prefetch_timer_.cancel();
-  Result<Segment> result = std::exchange(fetch_, nullptr)->get_result();
+  const std::shared_ptr<SharedFetch> fetch = std::exchange(fetch_, nullptr);
+  Result<Segment> result = fetch->get_result();
   if (result) {
     result->layers.resize(std::min<std::size_t>(result->layers.size(), plan_.layer_count));
+    fetch->record_supply(*result);
     service_.prefetch_after(request_, plan_.prefetch_layer_count);
   }
   std::exchange(on_done_, {})(std::move(result));
@@ -173,6 +198,26 @@ OperationHandle PlayoutService::fetch_segment(const PlayerRequest& request,
                                          std::move(on_done));
   fetch->add_waiter(*waiter);
   return waiter;
+}
+
+std::optional<Segment> PlayoutService::find_base_layer(SegmentKey key) const {
+  const auto found = fetches_.find(key);
+  if (found == fetches_.end() || !found->second->is_running() || !found->second->get_result())
+    return std::nullopt;
+  Segment segment = *found->second->get_result();
+  segment.layers.resize(1);
+  return segment;
+}
+
+Duration PlayoutService::estimate_burst_time(SegmentKey key) {
+  const double byte_rate = scheduler_.estimate_byte_capacity();
+  if (byte_rate == 0) return 0s;
+  // Some viewers may have yet to request the segment just before `key`.
+  std::size_t byte_count = 0;
+  for (auto item = fetches_.lower_bound({key.stream, key.segment - std::min(key.segment, 3U)});
+       item != fetches_.end() && item->first < key; ++item)
+    byte_count = std::max(byte_count, item->second->get_supplied_bytes());
+  return from_seconds(static_cast<double>(byte_count) / byte_rate);
 }
 
 unsigned PlayoutService::limit_to_mesh(const StreamPtr& stream, unsigned layer_count) {

@@ -22,6 +22,8 @@ class PlayoutService : public PlayerService {
   }
   ResponseQueue* get_response_queue() override { return scheduler_.get_response_queue(); }
   LiveEdgeTracker& get_live_edges() override { return live_edges_; }
+  std::optional<Segment> find_base_layer(SegmentKey key) const override;
+  Duration estimate_burst_time(SegmentKey key) override;
   unsigned estimate_layer_count(const StreamPtr& stream) override {
     return limit_to_mesh(stream, scheduler_.get_layer_limit());
   }

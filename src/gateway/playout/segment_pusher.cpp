@@ -24,7 +24,8 @@ SegmentPusher::SegmentPusher(const PageContext& context, PageLink& link,
       client_(std::move(client)),
       subscription_(std::move(subscription)),
       request_id_(status.request_id),
-      cursor_(context.live_target),
+      delay_controller_(context.fixed_live_delay),
+      is_interrupted_(status.state != ViewerState::starting),
       follower_(context.environment, context.directory, context.consumer, subscription_.name,
                 parse_version(subscription_.name) && subscription_.has_played_live),
       transfer_(context.environment, context.cell, client_),
@@ -37,6 +38,7 @@ SegmentPusher::SegmentPusher(const PageContext& context, PageLink& link,
 void SegmentPusher::update_status(const player::PlayerStatus& status) {
   state_ = status.state;
   reported_at_ = now();
+  is_interrupted_ |= state_ == ViewerState::stalled;
   cursor_.set_pause_time(state_ == ViewerState::paused ? std::optional(now()) : std::nullopt);
   timer_.start_after(0s);
   // Segments are on their way that the page has not seen, and perhaps a jump.
@@ -81,7 +83,9 @@ void SegmentPusher::advance() {
   if (now() < retry_at_) return timer_.start_at(retry_at_);
   if (!stream_) return resolve_stream();
   check_superseded_end();
-  if (check_version() || request_) return;
+  if (check_version()) return;
+  if (request_) return check_fallback();
+  fallback_.reset();
   if (!cursor_.has_position() || (stream_->is_running_feed() && !live_origin_))
     return find_live_edge();
   if (end_segment_ && cursor_.get_next_segment() >= *end_segment_) {
@@ -260,6 +264,7 @@ bool SegmentPusher::try_offer_copy() {
 void SegmentPusher::request_segment() {
   const bool is_sound_only = std::exchange(should_request_sound_, false);
   is_request_overdue_ = is_next_segment_overdue();
+  update_target();
   const PlayerRequest request{
       .stream = stream_,
       .segment = cursor_.get_next_segment(),
@@ -267,7 +272,7 @@ void SegmentPusher::request_segment() {
       .buffered_time = cursor_.get_time_until_due(now()),
       .stalled_time = cursor_.get_stalled_time(now()),
       .is_playing = cursor_.has_started() || state_ != ViewerState::starting,
-      .received_layer_count = subscription_.received_layer_count,
+      .received_layer_count = std::max(subscription_.received_layer_count, excused_layer_count_),
       .link_kbps = transfer_.get_link_rate().estimate_usable_kbps(),
       .is_first_attempt = cursor_.get_stalled_time(now()) < kTuning.retry_period,
       .is_sound_only = is_sound_only,
@@ -282,10 +287,12 @@ void SegmentPusher::request_segment() {
                 },
                 [this] { return transfer_.is_running() ? link_.get_outstanding_bytes() : 0; },
                 [this] { return link_.is_receiver_stalled(); }, link_.get_address_hash()});
+  check_fallback();
 }
 
 void SegmentPusher::on_response(const PlayerResponse& response, bool is_sound_only) {
   is_request_answered_ = true;
+  fallback_.reset();
   timer_.start_after(0s);
   if (!response.segment) return on_request_failed(response.segment.error().code, is_sound_only);
   const SegmentNumber number = cursor_.get_next_segment();
@@ -299,14 +306,17 @@ void SegmentPusher::on_response(const PlayerResponse& response, bool is_sound_on
     should_request_sound_ = is_sound_only;
     return;
   }
+  update_target();
   is_awaiting_successor_ = should_await_successor();
   if (is_awaiting_successor_) return;
   if (is_following_live()) {
     // A page that resumed at the live edge would freeze again whenever a segment took longer.
-    if (const Duration hold_time =
-            kSegmentDuration + get_target().get_deadline_margin() - compute_live_delay();
-        hold_time > cell::kTuning.window_time && cursor_.has_started() &&
-        get_buffered_time() == 0s) {
+    const Duration min_delay = has_skipped_ && state_ == ViewerState::stalled
+                                   ? get_target().min_delay
+                                   : kSegmentDuration + get_target().get_deadline_margin();
+    if (const Duration hold_time = min_delay - compute_live_delay();
+        hold_time > cell::kTuning.window_time && get_buffered_time() == 0s &&
+        (cursor_.has_started() || (has_skipped_ && state_ == ViewerState::stalled))) {
       retry_at_ = now() + hold_time;
       return;
     }
@@ -369,6 +379,8 @@ SegmentMessage SegmentPusher::create_header() const {
   header.live_position = get_live_position();
   if (is_following_live()) {
     header.hold_time = cursor_.compute_hold_time(get_live_feed(), now());
+    header.playback = plan_playback();
+    header.is_radio_idle = is_radio_idle();
     // On a backlogged radio, a discarded segment's replacement would make other pages late.
     if (estimate_queue_time() < get_target().get_deadline_margin())
       header.max_delay = compute_max_live_delay() - kTuning.max_origin_error;
@@ -381,11 +393,13 @@ SegmentMessage SegmentPusher::create_header() const {
 }
 
 void SegmentPusher::record_sent_segment(const SegmentMessage& header) {
+  check_late_layers(header.layer_count);
   if (!cursor_.has_started()) {
     if (is_following_live()) cursor_.retain_delay(get_live_feed().path, compute_live_delay());
     cursor_.hold_playback(header.hold_time, from_milliseconds(player::kMaxStartTime), now());
   }
-  cursor_.record_delivery(stream_->id, now());
+  cursor_.record_delivery(stream_->id, now(), header.playback);
+  has_skipped_ = false;
   requested_at_.reset();
   subscription_.received_layer_count = header.layer_count;
   sent_at_ = now();
@@ -408,7 +422,9 @@ bool SegmentPusher::poll_acknowledgement() {
                                .target = get_target()});
   if (outcome == cell::TransferOutcome::cancelled) link_.abort_connection();
   if (outcome == cell::TransferOutcome::running) timer_.start_after(transfer_.get_poll_delay());
-  return outcome == cell::TransferOutcome::complete;
+  if (outcome != cell::TransferOutcome::complete) return false;
+  delay_controller_.record_transfer(now() - sent_at_, now());
+  return true;
 }
 
 void SegmentPusher::report_error(ErrorCode code) {

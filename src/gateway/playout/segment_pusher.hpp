@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cell/transfer_monitor.hpp"
+#include "consumer/delay_controller.hpp"
 #include "consumer/playout_cursor.hpp"
 #include "consumer/stream_follower.hpp"
 #include "custody/inventory.hpp"
@@ -22,7 +23,9 @@ struct PageContext {
   /// Null if there is no access radio.
   cell::Cell* cell;
   std::function<bool(NodeId)> is_reachable;
-  PlayoutTarget live_target;
+  RoamingMargin& roaming_margin;
+  /// If it is set, every live page starts and stays at this delay, whatever it must fetch for that.
+  std::optional<Duration> fixed_live_delay;
 };
 
 /// Serves one subscription. It resolves the name, chooses where to start, and sends one segment at
@@ -69,8 +72,22 @@ class SegmentPusher {
   /// Skips or reports a segment that was refused as withdrawn, if the directory confirms that.
   void resume_after_refusal();
   void find_live_edge();
-  /// Fetches the segment with which the page will probably start, which saves a round trip.
+  /// Fetches the segment with which the page will probably start or go on, which saves a round
+  /// trip.
   void fetch_predicted_segment();
+  /// Returns the first segment from `segment` up to `edge` that the mesh need not supply anew.
+  SegmentNumber skip_uncached_segments(const LiveFeed& feed, SegmentNumber segment,
+                                       SegmentNumber edge) const;
+  void update_target();
+  SegmentPlayback plan_playback() const;
+  /// Raises the delay if the mesh's layers were too late for a response of `layer_count` layers.
+  void check_late_layers(unsigned layer_count);
+  /// Returns the load of the page's access radio, or 0 if it has none.
+  double get_load() const;
+  bool is_radio_idle() const;
+  /// Sends the base layer of the requested segment ahead, once the page's buffer no longer covers a
+  /// change of pole.
+  void check_fallback();
   void on_live_edge(const Result<SegmentNumber>& edge);
   Result<> announce_stream(bool is_sound_only);
   bool try_offer_copy();
@@ -121,7 +138,11 @@ class SegmentPusher {
 
   // The model of the page.
   player::ViewerState state_{};
-  PlayoutCursor cursor_;
+  PlayoutCursor cursor_{PlayoutTarget{}};
+  DelayController delay_controller_;
+  /// The page has stalled or come from another connection, which `delay_controller_` has yet to
+  /// learn.
+  bool is_interrupted_ = false;
   TimePoint reported_at_;
   TimePoint sent_at_ = TimePoint::min();
   std::optional<ErrorCode> error_;
@@ -143,6 +164,10 @@ class SegmentPusher {
   std::optional<StartWindow> start_window_;
   Duration highest_delay_{};
   bool is_awaiting_successor_ = false;
+  /// The page has been moved ahead in a live feed, and has got no segment since.
+  bool has_skipped_ = false;
+  /// The layer count that the page would have got last if its delay had been long enough.
+  unsigned excused_layer_count_ = 0;
   bool is_finished_ = false;
   bool should_request_sound_ = false;
   /// The next segment was refused as withdrawn, and the directory has yet to be asked.
@@ -152,7 +177,10 @@ class SegmentPusher {
 
   OperationHandle lookup_;
   OperationHandle predicted_fetch_;
+  std::optional<SegmentNumber> predicted_segment_;
   OperationHandle request_;
+  /// The response with the fallback for `request_`.
+  OperationHandle fallback_;
   bool is_request_answered_ = false;
   /// The segment was overdue when it was requested, so its delay does not indicate a slow path.
   bool is_request_overdue_ = false;

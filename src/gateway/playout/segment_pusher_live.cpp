@@ -1,4 +1,5 @@
 // The part of SegmentPusher that finds the live edge and applies the PlayoutCursor's live rules.
+#include "consumer/tuning.hpp"
 #include "gateway/playout/segment_pusher.hpp"
 #include "gateway/playout/tuning.hpp"
 
@@ -10,15 +11,118 @@ void SegmentPusher::find_live_edge() {
         on_live_edge(edge);
         lookup_.reset();
       });
-  if (!cursor_.has_position() && !is_refused()) fetch_predicted_segment();
+  if (!is_refused()) fetch_predicted_segment();
+}
+
+void SegmentPusher::update_target() {
+  if (is_following_live() && cursor_.has_position() && std::exchange(is_interrupted_, false))
+    delay_controller_.record_interruption(compute_live_delay(), now());
+  const LivePath path = context_.transport.get_live_path(stream_->id);
+  if (!is_fast_path(path)) return cursor_.set_target({});
+  cursor_.set_target(delay_controller_.compute_target(
+      {.transit_time = path.transit_time,
+       .layer_transit_time =
+           context_.players.get_live_edges().estimate_layer_transit_time(stream_->id),
+       .burst_time =
+           client_ ? context_.players.estimate_burst_time({stream_->id, cursor_.get_next_segment()})
+                   : 0s,
+       .load = client_ ? context_.cell->forecast_load() : 0,
+       .roaming_margin = context_.roaming_margin.get_margin(now())},
+      is_following_live() && cursor_.has_started() ? std::optional(compute_live_delay())
+                                                   : std::nullopt,
+      now()));
+}
+
+void SegmentPusher::check_late_layers(unsigned layer_count) {
+  const unsigned previous_count =
+      std::max(subscription_.received_layer_count, std::exchange(excused_layer_count_, 0));
+  // The scheduler lowers the ceiling of a page that misses layers for a long time. That is the
+  // remedy only once a longer delay is none.
+  if (layer_count >= previous_count || !is_following_live() || !cursor_.has_started() ||
+      compute_live_delay() + kConsumerTuning.max_delay_excess >= PlayoutTarget::kMaxDelay ||
+      context_.fixed_live_delay ||
+      !context_.players.find_base_layer({stream_->id, cursor_.get_next_segment()}) ||
+      get_buffered_time() > get_target().get_min_enhancement_buffer())
+    return;
+  excused_layer_count_ = previous_count;
+  delay_controller_.record_late_layers(compute_live_delay(), now());
+}
+
+double SegmentPusher::get_load() const { return client_ ? context_.cell->get_load().current : 0; }
+
+bool SegmentPusher::is_radio_idle() const { return client_ && get_load() < kTuning.idle_load; }
+
+void SegmentPusher::check_fallback() {
+  if (fallback_ || is_request_answered_ || !client_ || !subscription_.accepts_fallback ||
+      subscription_.is_sound_only || !is_following_live() || !cursor_.has_started() ||
+      cursor_.is_jump() || subscription_.revision != stream_->revision ||
+      get_buffered_time() < get_target().get_enhancement_reserve() + cell::kTuning.window_time)
+    return;
+  if (const Duration excess = get_buffered_time() - kTuning.fallback_buffer; excess > 0s)
+    return timer_.start_no_later_than(now() + excess);
+  if (get_load() >= kTuning.fallback_load) return;
+  std::optional<Segment> segment =
+      context_.players.find_base_layer({stream_->id, cursor_.get_next_segment()});
+  if (!segment) return timer_.start_no_later_than(now() + cell::kTuning.window_time / 2);
+  const auto write_response = [this, header = create_header(),
+                               segment = std::move(*segment)](AccessCategory category) mutable {
+    header.is_fallback = true;
+    header.live_position = get_live_position();
+    if (link_.send_segment(header, {segment, category}, /*is_sound_only=*/false))
+      context_.environment.counters.increment("gateway.fallback_segments");
+  };
+  fallback_ = context_.players.get_response_queue()->add_response(
+      {.deadline = cursor_.get_buffer_end(),
+       .write_response = write_response,
+       .get_outstanding_bytes = [this] { return link_.get_outstanding_bytes(); },
+       .client = client_->id});
+}
+
+SegmentPlayback SegmentPusher::plan_playback() const {
+  const LiveFeed feed = get_live_feed();
+  const TimePoint successor_due_at = feed.get_capture_time(cursor_.get_next_segment() + 2) +
+                                     feed.path.transit_time + get_target().get_deadline_margin();
+  // If the next segment is late, the page needs all of this one.
+  const bool can_omit_start = state_ == player::ViewerState::starting &&
+                              (now() < successor_due_at || is_successor_cached());
+  const Duration start_offset =
+      can_omit_start
+          ? std::chrono::floor<std::chrono::milliseconds>(cursor_.compute_start_offset(feed, now()))
+          : 0ms;
+  return {start_offset, cursor_.choose_playback_rate(feed, start_offset, now())};
+}
+
+SegmentNumber SegmentPusher::skip_uncached_segments(const LiveFeed& feed, SegmentNumber segment,
+                                                    SegmentNumber edge) const {
+  // A page can hold a newer segment until it is old enough, but only for kMaxStartTime.
+  const TimePoint max_capture_time =
+      now() + from_milliseconds(player::kMaxStartTime) - cursor_.get_target().min_delay;
+  const bool is_delay_raised =
+      context_.fixed_live_delay || context_.roaming_margin.get_margin(now()) > 0s;
+  while (segment < edge && segment != predicted_segment_ &&
+         (!is_delay_raised || feed.get_capture_time(segment + 1) <= max_capture_time) &&
+         context_.transport.get_cached_layer_count({stream_->id, segment}) == 0)
+    ++segment;
+  return segment;
 }
 
 void SegmentPusher::fetch_predicted_segment() {
   const auto feed = find_live_feed(context_.transport, stream_->id);
-  if (!feed || feed->path.has_long_bursts) return;
-  // The start is chosen when the query has been answered.
-  const SegmentNumber segment = std::max<std::int64_t>(
-      cursor_.choose_start_segment(*feed, kAnySegment, now() + kTuning.retry_period), 0);
+  if (feed && feed->path.has_long_bursts) return;
+  SegmentNumber segment = cursor_.get_next_segment();
+  if (cursor_.has_position()) {
+    // A page that has no buffer left may have to skip.
+    if (get_buffered_time() == 0s) return;
+  } else {
+    if (!feed) return;
+    update_target();
+    predicted_segment_.reset();
+    const std::int64_t newest = (now() - feed->origin) / kSegmentDuration - 1;
+    segment = skip_uncached_segments(
+        *feed, std::max<std::int64_t>(cursor_.choose_start_segment(*feed, kAnySegment, now()), 0),
+        std::max<std::int64_t>(newest, 0));
+    predicted_segment_ = segment;
+  }
   if (context_.transport.get_cached_layer_count({stream_->id, segment}) > 0) return;
   predicted_fetch_ = context_.consumer.fetch_segment({.stream = stream_,
                                                       .segment = segment,
@@ -48,17 +152,20 @@ void SegmentPusher::on_live_edge(const Result<SegmentNumber>& edge) {
   if (cursor_.has_position() && !cursor_.is_skipping() && !is_stalled_beyond_max_delay()) return;
   const LivePath path = context_.transport.get_live_path(stream_->id);
   const LiveFeed fast_feed{*live_origin_, {.transit_time = path.transit_time}};
-  // A page that started closer to a new feed's camera would never have time for enhancement layers.
-  if (const Duration wait_time = cursor_.compute_min_start_delay(fast_feed.path) - position;
-      wait_time > 0s)
-    retry_at_ = now() + wait_time;
+  update_target();
   const TimePoint arrival_at =
       now() + estimate_queue_time() +
       std::min(transfer_.get_link_rate().estimate_base_transfer_time(stream_->layer_kbps),
                get_buffered_time());
   SegmentNumber start =
       std::max<std::int64_t>(cursor_.choose_start_segment(fast_feed, *edge, arrival_at), 0);
-  if (!is_fast_path(path) && !cursor_.has_started()) {
+  if (is_fast_path(path)) {
+    // A crowd that resumes on a busy radio needs its whole buffer, and shares each fetch.
+    const bool is_resuming_crowd =
+        cursor_.has_position() && client_ &&
+        context_.cell->get_load().potential > cell::kTuning.steering_load;
+    if (!is_resuming_crowd) start = skip_uncached_segments(fast_feed, start, *edge);
+  } else if (!cursor_.has_started()) {
     // `live_origin_` stops soon after the newest segment, which a slow path delivers much later.
     const LiveFeed feed = find_live_feed(context_.transport, stream_->id).value_or(get_live_feed());
     start = std::max<std::int64_t>(cursor_.choose_start_segment(feed, *edge, now()),
@@ -74,7 +181,9 @@ void SegmentPusher::on_live_edge(const Result<SegmentNumber>& edge) {
     if (const Result<> announced = announce_stream(subscription_.is_sound_only); !announced)
       return report_error(announced.error().code);
   }
-  if (!cursor_.has_position() || start > cursor_.get_next_segment()) cursor_.jump_to(start);
+  if (cursor_.has_position() && start <= cursor_.get_next_segment()) return;
+  has_skipped_ = cursor_.has_position();
+  cursor_.jump_to(start);
 }
 
 bool SegmentPusher::try_skip_overdue_segment() {

@@ -23,6 +23,21 @@ struct Tuning {
   /// wake-up it can share. It is a little more than the time between two segments.
   Duration max_announcement_wait = 2200ms;
 
+  // A short live delay. journal/adaptive-delay.md has the measurements.
+
+  /// Below this load, a page may ping early.
+  double idle_load = 0.3;
+  /// Below this load, a page whose buffer falls to `fallback_buffer` while its next segment waits
+  /// for enhancement layers gets the base layer ahead.
+  double fallback_load = 0.2;
+  Duration fallback_buffer = 1600ms;
+  /// A feed's layers are expected this long after their publication until that has been measured,
+  /// and then this many mean deviations after their mean.
+  Duration default_layer_transit_time = 1100ms;
+  int layer_deviation_factor = 3;
+  /// How much later a further layer would arrive. A delay without it would prevent every upgrade.
+  Duration next_layer_time = 250ms;
+
   // One page's messages.
 
   /// Far more than a viewer who drags the seek bar causes.

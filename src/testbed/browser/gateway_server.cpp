@@ -7,7 +7,7 @@ namespace ridgecast::testbed {
 namespace {
 
 /// The gzipped attendee page, and a key frame of a base layer.
-constexpr std::size_t kDocumentSize = 30'300;
+constexpr std::size_t kDocumentSize = 33'250;
 constexpr std::size_t kThumbnailSize = 9000;
 /// A connection with no request for this long is closed, and so is a silent channel.
 constexpr Duration kIdleTimeout = 30s;
@@ -58,9 +58,10 @@ class GatewayServer::Connection final : public gateway::PageLink {
     header.layer_count = body.layer_count;
     header.is_thinned = response.is_thinned;
     header.size = body.get_size();
-    get_counters().increment("page.segments");
+    get_counters().increment(header.is_fallback ? "page.fallbacks" : "page.segments");
     if (header.is_thinned) get_counters().increment("page.thinned_segments");
-    get_counters().increment("page.segment_bytes", header.size);
+    get_counters().increment(header.is_fallback ? "page.fallback_bytes" : "page.segment_bytes",
+                             header.size);
     socket_->set_category(response.category);
     send_message({MessageKind::segment, encode_pole_message(header), std::move(body)});
     return header;
@@ -81,7 +82,9 @@ class GatewayServer::Connection final : public gateway::PageLink {
   void send_message(const Message& message) {
     TcpMessage encoded = encode_message(message, server_.host_.slice_size);
     const std::size_t segment_size = message.body.layer_count > 0 ? message.body.get_size() : 0;
-    get_counters().increment("page.other_received_bytes",
+    get_counters().increment(message.text.find("is_fallback") != std::string::npos
+                                 ? "page.fallback_header_bytes"
+                                 : "page.other_received_bytes",
                              count_bytes(encoded.slices) - segment_size);
     socket_->write(std::move(encoded));
   }
@@ -184,7 +187,7 @@ GatewayServer::GatewayServer(HttpHost& host, GatewayBackend& backend,
     : host_(host),
       backend_(backend),
       max_connection_count_(max_connection_count),
-      pages_(host.node, backend.get_players()) {
+      pages_(host.node, backend.get_players(), backend.get_fixed_live_delay()) {
   host.tcp.listen(std::bind_front(&GatewayServer::accept_connection, this), AccessCategory::video);
 }
 

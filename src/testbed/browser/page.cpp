@@ -53,7 +53,7 @@ Page::Page(HttpHost& host, TimePoint open_at, std::size_t store_bytes,
                           },
                       .on_part =
                           [this] {
-                            policy_.on_message(now());
+                            policy_.on_part(now());
                             run_policy();
                           },
                       .on_message = std::bind_front(&Page::on_message, this)}),
@@ -102,7 +102,8 @@ void Page::run_policy() {
         break;
       }
       case Action::load_copy:
-        buffer_segment(policy_.get_status(now()).next_segment, *copy, false, host_.now());
+        buffer_segment(policy_.get_status(now()).next_segment,
+                       copy != nullptr ? *copy : session_->fallback, false, host_.now());
         break;
     }
   }
@@ -131,7 +132,8 @@ void Page::send_status(bool has_subscription) {
 gateway::Subscription Page::create_subscription(int next_segment) const {
   gateway::Subscription subscription{.name = session_->name,
                                      .received_layer_count = session_->received_layer_count,
-                                     .accepts_thinned = true};
+                                     .accepts_thinned = true,
+                                     .accepts_fallback = true};
   if (session_->stream && next_segment != player::kDefaultSegment) {
     subscription.name = session_->stream->versioned_name;
     subscription.revision = session_->stream->revision;
@@ -190,7 +192,11 @@ void Page::on_text(const Json& json, const MessageBody& body, TimePoint started_
                                  json.at("code") == to_string(ErrorCode::congestion))) {
     policy_.on_refusal();
     session_->observer.on_viewer_refused();
+  } else if (type == "segment" && json.contains("is_fallback")) {
+    session_->fallback = body;
+    policy_.on_fallback(json.at("number"));
   } else if (type == "segment") {
+    policy_.set_radio_idle(json.contains("is_radio_idle"));
     const SegmentKey key{session_->stream->id, json.at("number")};
     const MessageBody* source = json.at("size") == 0 ? store_.find_body(key) : &body;
     // The copy has been evicted since the subscription listed it.
@@ -198,8 +204,14 @@ void Page::on_text(const Json& json, const MessageBody& body, TimePoint started_
     const player::SegmentTiming timing{json.at("number"), to_milliseconds(started_at),
                                        json.at("live_ms"), json.at("max_delay_ms")};
     if (source == &body && !policy_.try_accept_segment(now(), timing)) return;
-    buffer_segment(key.segment, *source, json.at("is_jump"),
-                   started_at + json.at("hold_ms").get<int>() * 1ms);
+    const Duration slow_time =
+        timing.live_position > 0
+            ? std::lround(player::compute_slow_start_time(now() - timing.header_received_at)) * 1ms
+            : 0ms;
+    const Duration hold_time = json.at("hold_ms").get<int>() * 1ms;
+    const Duration start_offset = json.at("offset_ms").get<int>() * 1ms;
+    buffer_segment(key.segment, *source, json.at("is_jump"), started_at + hold_time + slow_time,
+                   {std::max(start_offset - slow_time, 0us), json.at("rate")});
     if (source == &body && !json.value("is_thinned", false)) store_.save_body(key, body);
   }
 }
@@ -213,14 +225,15 @@ void Page::on_catalog(const Json& json) {
 }
 
 void Page::buffer_segment(SegmentNumber number, const MessageBody& body, bool is_jump,
-                          TimePoint start_time) {
-  policy_.on_segment(now(), static_cast<int>(number), is_jump, to_milliseconds(start_time));
+                          TimePoint start_time, SegmentPlayback playback) {
+  policy_.on_segment(now(), static_cast<int>(number), is_jump, to_milliseconds(start_time),
+                     1000 * to_seconds(playback.get_play_time()));
   Session& session = *session_;
   session.received_layer_count = body.layer_count;
   if (!session.held_segments)
-    return session.observer.on_segment_loaded(session.stream, number, body);
-  session.held_segments->emplace_back([&session, stream = session.stream, number, body] {
-    session.observer.on_segment_loaded(stream, number, body);
+    return session.observer.on_segment_loaded(session.stream, number, body, playback);
+  session.held_segments->emplace_back([&session, stream = session.stream, number, body, playback] {
+    session.observer.on_segment_loaded(stream, number, body, playback);
   });
 }
 

@@ -15,7 +15,7 @@ class PageObserver {
   virtual ~PageObserver() = default;
   /// As SessionObserver::on_segment_ready(). `body` has the layers, or one rendition.
   virtual void on_segment_loaded(const StreamPtr& stream, SegmentNumber number,
-                                 const MessageBody& body) = 0;
+                                 const MessageBody& body, SegmentPlayback playback) = 0;
   /// The pole has no room for this viewer, and starts the video when it has.
   virtual void on_viewer_refused() = 0;
 };
@@ -42,6 +42,8 @@ class Page {
     StreamPtr stream;
     unsigned received_layer_count = 0;
     bool has_played_live = false;
+    /// See PlayerPolicy::on_fallback().
+    MessageBody fallback;
     /// The segments that wait for playback to start; absent afterwards.
     std::optional<std::vector<std::function<void()>>> held_segments{std::in_place};
   };
@@ -55,7 +57,7 @@ class Page {
   void on_text(const nlohmann::json& json, const MessageBody& body, TimePoint started_at);
   void on_catalog(const nlohmann::json& json);
   void buffer_segment(SegmentNumber number, const MessageBody& body, bool is_jump,
-                      TimePoint start_time);
+                      TimePoint start_time, SegmentPlayback playback = {});
   player::Milliseconds now() const;
 
   HttpHost& host_;

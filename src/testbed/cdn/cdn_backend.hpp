@@ -19,6 +19,8 @@ class CdnBackend final : public GatewayBackend, public gateway::PlayerService {
 
   gateway::PlayerService& get_players() override { return *this; }
   MessageBody build_body(const gateway::PlayerResponse& response) override;
+  /// Its player falls back to the lowest rendition early, so it is best with the longest buffer.
+  std::optional<Duration> get_fixed_live_delay() const override { return PlayoutTarget::kMaxDelay; }
   OperationHandle serve_pole(const Message& request,
                              const std::function<void(const Message&)>& send_response) override;
 

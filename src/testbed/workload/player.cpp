@@ -24,20 +24,20 @@ void Player::on_segment_ready(SegmentNumber number, const Segment& segment) {
 }
 
 void Player::on_segment_loaded(const StreamPtr& stream, SegmentNumber number,
-                               const MessageBody& body) {
+                               const MessageBody& body, SegmentPlayback playback) {
   stream_ = stream;
   // A rendition comes without those below it.
   LayerDigests digests(body.layer_count - body.parts.size());
   for (const Slices& payload : body.parts)
     digests.push_back(context_.digest_cache.compute_digest(payload));
-  buffer_segment({stream->id, number}, digests);
+  buffer_segment({stream->id, number}, digests, playback);
 }
 
 void Player::on_viewer_refused() {
   context_.recorder.record_event(SessionFailed{std::string(to_string(ErrorCode::congestion))});
 }
 
-void Player::buffer_segment(SegmentKey key, const LayerDigests& digests) {
+void Player::buffer_segment(SegmentKey key, const LayerDigests& digests, SegmentPlayback playback) {
   NodeRecorder& recorder = context_.recorder;
   const SegmentNumber number = key.segment;
   const SegmentReference reference = to_reference(key);
@@ -45,8 +45,13 @@ void Player::buffer_segment(SegmentKey key, const LayerDigests& digests) {
 
   const bool is_last = stream_->kind == StreamKind::clip && stream_->segment_count == number + 1;
   const Duration start = std::max(recorder.get_run_time(), buffer_end_.value_or(0s));
-  buffer_end_ = start + (is_last ? stream_->duration - number * kSegmentLength : kSegmentLength);
-  buffer_.push_back({{reference, static_cast<unsigned>(digests.size()), start}, is_last});
+  buffer_end_ =
+      start + (is_last ? stream_->duration - number * kSegmentLength
+                       : compute_play_time(kSegmentLength - playback.start_offset, playback.rate));
+  SegmentPlayed played{reference, static_cast<unsigned>(digests.size()), start};
+  if (playback.start_offset > 0s) played.start_offset = playback.start_offset;
+  if (playback.rate != 1) played.playback_rate = playback.rate;
+  buffer_.push_back({played, is_last});
   play_timer_.start_no_later_than(recorder.to_time_point(start));
 }
 

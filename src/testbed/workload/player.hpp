@@ -27,8 +27,8 @@ class Player final : public SessionObserver, public PageObserver {
   void on_stream_resolved(const StreamPtr& stream) override { stream_ = stream; }
   void on_segment_ready(SegmentNumber number, const Segment& segment) override;
   void on_session_ended(const Result<>& result) override;
-  void on_segment_loaded(const StreamPtr& stream, SegmentNumber number,
-                         const MessageBody& body) override;
+  void on_segment_loaded(const StreamPtr& stream, SegmentNumber number, const MessageBody& body,
+                         SegmentPlayback playback) override;
   void on_viewer_refused() override;
 
  private:
@@ -37,7 +37,7 @@ class Player final : public SessionObserver, public PageObserver {
     bool is_last = false;
   };
   void start_session();
-  void buffer_segment(SegmentKey key, const LayerDigests& digests);
+  void buffer_segment(SegmentKey key, const LayerDigests& digests, SegmentPlayback playback = {});
   void play_next_segment();
 
   ndn::Name name_;

@@ -9,7 +9,11 @@
 namespace ridgecast::gateway {
 namespace {
 
+using testing::AllOf;
+using testing::Each;
 using testing::ElementsAre;
+using testing::Ge;
+using testing::Le;
 
 /// A connection that acknowledges everything at once, unless `outstanding_bytes` is set.
 class RecordingLink final : public PageLink {
@@ -35,6 +39,20 @@ class RecordingLink final : public PageLink {
     for (const Json& message : messages)
       if (message["type"] == type) values.push_back(message.at(key));
     return values;
+  }
+
+  /// Returns the live delay at which a page that follows the headers starts each segment.
+  std::vector<double> list_play_delays() const {
+    std::vector<double> delays_ms;
+    double buffer_end_ms = 0;
+    for (const Json& header : messages) {
+      if (header["type"] != "segment" || header.contains("is_fallback")) continue;
+      const auto get_value = [&](const char* key) -> double { return header.at(key); };
+      const double start_ms = std::max(buffer_end_ms, get_value("live_ms") + get_value("hold_ms"));
+      delays_ms.push_back(start_ms - 2000 * get_value("number") - get_value("offset_ms"));
+      buffer_end_ms = start_ms + (2000 - get_value("offset_ms")) / get_value("rate");
+    }
+    return delays_ms;
   }
 
   std::vector<Json> messages;
@@ -127,25 +145,69 @@ TEST_F(PageSessionTest, SendsAStoredSegmentAgainOnlyWithMoreLayers) {
   EXPECT_THAT(link.list_values("segment", "size"), ElementsAre(0, 0, 1000, 1000, 0));
 }
 
-TEST_F(PageSessionTest, StartsALiveFeedAtTheTargetDelay) {
+TEST_F(PageSessionTest, StartsAnUncachedFeedWithItsNewestSegmentAndReachesAShortDelay) {
+  const test::Camera camera(mesh, nodes[0]);
+  // The pole is a custodian, and would otherwise have every segment.
+  mesh.run_for(15s);
+  mesh.set_link(nodes[1], nodes[2], 1);
+  mesh.run_for(5500ms);
+  mesh.set_link(nodes[1], nodes[2], 0);
+  start_watching();
+  mesh.run_for(60s);
+  EXPECT_EQ(link.list_values("segment", "number").at(0), 9);
+  EXPECT_EQ(std::ranges::min(scheduler.requested_segments), 9);
+  EXPECT_THAT(link.list_play_delays(), Each(AllOf(Ge(3290), Le(4000))));
+  EXPECT_EQ(link.list_values("segment", "rate").at(0), 0.95);
+  EXPECT_EQ(link.list_values("segment", "rate").back(), 1);
+  EXPECT_EQ(link.list_values("segment", "layers").back(), kMaxLayerCount);
+}
+
+TEST_F(PageSessionTest, StartsACachedFeedPartWayIntoASegmentAtTheTargetDelay) {
+  const test::Camera camera(mesh, nodes[0]);
+  mesh.run_for(10s);
+  start_watching();
+  mesh.run_for(30'400ms);
+  const double settled_delay_ms = link.list_play_delays().back();
+  session.on_text(R"({"state":"idle"})");
+  link.messages.clear();
+  start_watching();
+  mesh.run_for(100ms);
+  EXPECT_GT(link.list_values("segment", "offset_ms").at(0), 500);
+  EXPECT_EQ(link.list_values("segment", "hold_ms").at(0), 0);
+  EXPECT_NEAR(link.list_play_delays().at(0), settled_delay_ms, 200);
+}
+
+TEST_F(PageSessionTest, APageThatStalledPlaysSlowerAndLaterCatchesUpWithoutASkip) {
+  const test::Camera camera(mesh, nodes[0]);
+  mesh.run_for(20'500ms);
+  session.on_text(R"({"state":"stalled","request":1,"segment":8,"waited_ms":100,)"
+                  R"("watch":{"name":"/site/video"}})");
+  mesh.run_for(200s);
+  const std::vector<double> delays_ms = link.list_play_delays();
+  EXPECT_NEAR(delays_ms.front(), 4500, 100);
+  EXPECT_GT(std::ranges::max(delays_ms), 5000);
+  EXPECT_LT(delays_ms.back(), 3900);
+  const std::vector<Json> numbers = link.list_values("segment", "number");
+  EXPECT_EQ(numbers.back(), 7 + numbers.size());
+}
+
+TEST_F(PageSessionTest, AFixedDelayAppliesFromTheFirstSegment) {
+  PageService fixed_delay_pages{pole, scheduler, PlayoutTarget::kMaxDelay};
+  PageSession fixed_delay_session{fixed_delay_pages, link, std::nullopt};
   const test::Camera camera(mesh, nodes[0]);
   for (const Duration phase : {20'100ms, 20'600ms, 20'700ms}) {
-    session.on_text(R"({"state":"idle"})");
+    fixed_delay_session.on_text(R"({"state":"idle"})");
     mesh.run_for(phase);
     link.messages.clear();
-    start_watching();
+    fixed_delay_session.on_text(
+        R"({"state":"starting","request":1,"segment":-1,"watch":{"name":"/site/video"}})");
     mesh.run_for(1s);
-    const auto get_first = [&](const char* key) -> int {
-      return link.list_values("segment", key).at(0);
-    };
-    const int delay_ms = get_first("live_ms") + get_first("hold_ms") - 2000 * get_first("number");
-    EXPECT_GE(delay_ms, 6890);
-    EXPECT_LE(delay_ms, 7700);
+    EXPECT_NEAR(link.list_play_delays().at(0), 6900, 10);
   }
 }
 
 TEST_F(PageSessionTest, ALowerTargetDelayKeepsEnhancementLayers) {
-  PageService low_delay_pages{pole, scheduler, {.delay = 3800ms}};
+  PageService low_delay_pages{pole, scheduler, 3800ms};
   PageSession low_delay_session{low_delay_pages, link,
                                 cell::Client{ViewerId{2}, [] { return std::nullopt; }}};
   const test::Camera camera(mesh, nodes[0]);
@@ -153,10 +215,7 @@ TEST_F(PageSessionTest, ALowerTargetDelayKeepsEnhancementLayers) {
   low_delay_session.on_text(
       R"({"state":"starting","request":1,"segment":-1,"watch":{"name":"/site/video"}})");
   mesh.run_for(60s);
-  const auto get_first = [&](const char* key) -> int {
-    return link.list_values("segment", key).at(0);
-  };
-  EXPECT_NEAR(get_first("live_ms") + get_first("hold_ms") - 2000 * get_first("number"), 3800, 10);
+  EXPECT_NEAR(link.list_play_delays().at(0), 3800, 10);
   EXPECT_EQ(link.list_values("segment", "layers").back(), kMaxLayerCount);
 }
 
@@ -326,12 +385,12 @@ TEST_F(PageSessionTest, MarksAStageAsSilentWhileItsCameraIsUnreachable) {
   EXPECT_FALSE(is_silent_after(15));
 }
 
-TEST_F(PageSessionTest, WaitsUntilANewFeedAllowsTheUsualDelay) {
+TEST_F(PageSessionTest, HoldsTheFirstSegmentOfANewFeedUntilTheNextCanFollowInTime) {
   const test::Camera camera(mesh, nodes[0]);
   start_watching();
   ASSERT_TRUE(mesh.run_until([&] { return !link.list_values("segment", "number").empty(); }));
   EXPECT_EQ(link.list_values("segment", "number")[0], 0);
-  EXPECT_GE(link.list_values("segment", "live_ms")[0], 5000);
+  EXPECT_GE(link.list_play_delays().at(0), 3290);
 }
 
 TEST_F(PageSessionTest, ReportsAMissingNameOnceAndStartsWhenItAppears) {

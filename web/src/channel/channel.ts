@@ -174,6 +174,7 @@ export class Channel {
       if (!this.isReachable.value) this.isReachable.value = true;
       if (typeof data === "string") this.#onText(JSON.parse(data) as PoleMessage, assembler);
       else this.#onBinary(new Uint8Array(data), assembler);
+      if (assembler.hasPartialSegment()) this.policy.onPart(performance.now());
       this.runPolicy();
     };
     socket.onclose = () => {

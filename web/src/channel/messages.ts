@@ -15,6 +15,7 @@ export interface Subscription {
   accepts_sound_only?: true;
   is_sound_only?: true;
   accepts_thinned: true;
+  accepts_fallback: true;
   copies?: { id: string; first: number; layers: string };
 }
 
@@ -59,8 +60,13 @@ export interface SegmentMessage {
   live_ms: number;
   is_jump: boolean;
   hold_ms: number;
-  /** Absent if the pole runs an older release. */
+  /** Absent if the pole runs an older release, as are the next two keys. */
   max_delay_ms?: number;
+  offset_ms?: number;
+  rate?: number;
+  is_radio_idle?: true;
+  /** The page keeps this base layer, and plays it only if the segment does not follow in time. */
+  is_fallback?: true;
   /** The segment has every second picture of the base layer, and must not be stored. */
   is_thinned?: true;
 }

@@ -27,6 +27,7 @@ export interface PlayerPolicy {
   onAttemptFailed(): void;
   onProbeAnswered(): void;
   onMessage(now: number): void;
+  onPart(now: number): void;
   tryAcceptSegment(
     now: number,
     segment: number,
@@ -34,8 +35,11 @@ export interface PlayerPolicy {
     liveMs: number,
     maxDelayMs: number,
   ): 0 | 1;
+  computeSlowStartTime(transferMs: number): number;
   onVersionChanged(): void;
-  onSegment(now: number, segment: number, isJump: boolean, startTime: number): void;
+  onSegment(now: number, segment: number, isJump: boolean, startTime: number, playMs: number): void;
+  onFallback(segment: number): void;
+  setRadioIdle(isIdle: boolean): void;
   onCopyMissing(): void;
   onRefusal(): void;
   onNameMissing(): void;

@@ -26,15 +26,22 @@ EXPORT_FUNCTION(onConnectionClosed)() { policy.on_connection_closed(); }
 EXPORT_FUNCTION(onAttemptFailed)() { policy.on_attempt_failed(); }
 EXPORT_FUNCTION(onProbeAnswered)() { policy.on_probe_answered(); }
 EXPORT_FUNCTION(onMessage)(Milliseconds now) { policy.on_message(now); }
+EXPORT_FUNCTION(onPart)(Milliseconds now) { policy.on_part(now); }
 EXPORT_FUNCTION(tryAcceptSegment)
 (Milliseconds now, int number, Milliseconds header_received_at, Milliseconds live_position,
  Milliseconds max_delay) {
   return policy.try_accept_segment(now, {number, header_received_at, live_position, max_delay});
 }
-EXPORT_FUNCTION(onVersionChanged)() { policy.on_version_changed(); }
-EXPORT_FUNCTION(onSegment)(Milliseconds now, int number, bool is_jump, Milliseconds start_time) {
-  policy.on_segment(now, number, is_jump, start_time);
+EXPORT_FUNCTION(computeSlowStartTime)(Milliseconds transfer_time) {
+  return ridgecast::player::compute_slow_start_time(transfer_time);
 }
+EXPORT_FUNCTION(onVersionChanged)() { policy.on_version_changed(); }
+EXPORT_FUNCTION(onSegment)
+(Milliseconds now, int number, bool is_jump, Milliseconds start_time, Milliseconds play_time) {
+  policy.on_segment(now, number, is_jump, start_time, play_time);
+}
+EXPORT_FUNCTION(onFallback)(int number) { policy.on_fallback(number); }
+EXPORT_FUNCTION(setRadioIdle)(bool is_idle) { policy.set_radio_idle(is_idle); }
 EXPORT_FUNCTION(onCopyMissing)() { policy.on_copy_missing(); }
 EXPORT_FUNCTION(onRefusal)() { policy.on_refusal(); }
 EXPORT_FUNCTION(onNameMissing)() { policy.on_name_missing(); }

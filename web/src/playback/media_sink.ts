@@ -13,8 +13,8 @@ export interface MediaSink {
   openStream(initSegment: ArrayBuffer, mediaType: MediaType): Promise<void>;
   /** Discards all media. The next appended segment contains `position`. */
   seekTo(position: number): Promise<void>;
-  /** Rejects if the media cannot be decoded. */
-  appendSegment(segment: ArrayBuffer): Promise<void>;
+  /** It plays at `rate`, with its pitch preserved. Rejects if the media cannot be decoded. */
+  appendSegment(segment: ArrayBuffer, rate?: number): Promise<void>;
   /** Returns true if the decoder lacks appended media that has yet to play. */
   needsRefill?(): boolean;
   /** Gives the decoder as much of that media as it takes. */

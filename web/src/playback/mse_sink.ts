@@ -27,6 +27,7 @@ type Range = [start: number, end: number];
 interface QueuedSegment {
   bytes: ArrayBuffer;
   start: number;
+  rate: number;
   /** What the browser had buffered of it after the append. Absent until the browser accepts it. */
   range?: Range;
 }
@@ -65,6 +66,7 @@ export class MseSink implements MediaSink {
       this.#hasDecodedFrame = true;
       this.#signalEnd();
     };
+    this.element.ontimeupdate = () => this.#updateRate();
     // The operating system pauses and resumes too, such as for a phone call.
     this.element.onpause = this.element.onplay = () => {
       if (!this.element.error) this.#isPaused = this.element.paused && !this.element.ended;
@@ -95,11 +97,11 @@ export class MseSink implements MediaSink {
     await this.#appendBytes(this.#initSegment);
   }
 
-  async appendSegment(segment: ArrayBuffer): Promise<void> {
+  async appendSegment(segment: ArrayBuffer, rate = 1): Promise<void> {
     this.#segments = this.#segments.filter(
       ({ start }) => start + SEGMENT_SECONDS > this.#getPosition(),
     );
-    this.#segments.push({ bytes: segment, start: this.#nextStart });
+    this.#segments.push({ bytes: segment, start: this.#nextStart, rate });
     this.#nextStart += SEGMENT_SECONDS;
     await this.refillBuffer();
     if (this.#pendingPosition !== undefined) {
@@ -177,6 +179,13 @@ export class MseSink implements MediaSink {
 
   #getPosition(): number {
     return this.#pendingPosition ?? this.element.currentTime;
+  }
+
+  /** A media element preserves the pitch by default. */
+  #updateRate(): void {
+    const position = this.#getPosition();
+    const rate = this.#segments.find(({ start }) => start + SEGMENT_SECONDS > position)?.rate ?? 1;
+    if (rate !== this.element.playbackRate) this.element.playbackRate = rate;
   }
 
   /** Unlike the SourceBuffer's, the element's ranges can be read after a decoding error. */

@@ -1,5 +1,5 @@
 import type { Channel, Subscriber } from "../channel/channel";
-import type { EndMessage, Subscription } from "../channel/messages";
+import type { EndMessage, SegmentMessage, Subscription } from "../channel/messages";
 import { DEFAULT_SEGMENT, VIEWER_STATES } from "../channel/player_policy";
 import type { ReceivedSegment, Rendition } from "../channel/segment_assembler";
 import {
@@ -17,7 +17,7 @@ import { StoredVideo } from "./stored_video";
 
 /** A stored video plays if the pole takes longer to send its first segment. */
 const SAVED_OPEN_DELAY_MS = 1500;
-/** The end of a live seek bar is this far behind the camera. */
+/** The end of a live seek bar is this far behind the camera, unless the viewer is closer. */
 const LIVE_DELAY_SECONDS = 6;
 /** A picture that is frozen for this long is reported as an outage. */
 const OUTAGE_THRESHOLD_MS = 3000;
@@ -53,9 +53,13 @@ export class Session implements Subscriber {
   readonly #stored: StoredVideo;
   /** The layer count of each buffered segment, by segment number. */
   readonly #layerCounts = new Map<number, number>();
+  /** The playback rate of each of those segments. */
+  readonly #rates = new Map<number, number>();
   readonly #openedAt = performance.now();
   #rendition?: Rendition;
   #failure?: Failure;
+  /** The base layer of the next segment, if the policy has been told of one. */
+  #fallback?: ArrayBuffer;
   /** It holds while the policy's isRefused() does. */
   #refusal: Refusal = "refused";
   /** The subscription names the version of `#rendition`, not whichever is the latest. */
@@ -162,7 +166,7 @@ export class Session implements Subscriber {
       phase,
       element: this.#sink.getElement(),
       stream: this.#rendition?.stream,
-      endPosition: this.#getEndPosition(),
+      endPosition: Math.max(this.#getEndPosition(), this.#isRunningFeed() ? status.position : 0),
       isFollowingLive: this.#isFollowingLive && this.#isRunningFeed(),
       hasNewerVersion,
       isEndUnknown: this.#isNextSegmentMissing,
@@ -194,6 +198,7 @@ export class Session implements Subscriber {
       accepts_sound_only: this.#acceptsSoundOnly || undefined,
       is_sound_only: rendition?.isSoundOnly || undefined,
       accepts_thinned: true,
+      accepts_fallback: true,
       copies: this.#stored.describeCopies(rendition?.stream, nextSegment),
     };
   }
@@ -207,7 +212,8 @@ export class Session implements Subscriber {
 
   loadCopy(segment: number): void {
     const layerCount = this.#stored.getLayerCount(this.#rendition!, segment);
-    this.#addSegment(segment, layerCount, false, performance.now());
+    const body = layerCount === 0 ? this.#fallback : undefined;
+    this.#addSegment(segment, layerCount || 1, false, performance.now(), body);
   }
 
   startPlayback(): void {
@@ -215,6 +221,11 @@ export class Session implements Subscriber {
   }
 
   onSegment({ header, headerReceivedAt, body, rendition }: ReceivedSegment): void {
+    if (header.is_fallback) {
+      this.#fallback = body;
+      return this.channel.policy.onFallback(header.number);
+    }
+    this.channel.policy.setRadioIdle(header.is_radio_idle ?? false);
     const next = rendition ?? this.#rendition;
     if (!next || this.#tryLeaveStoredVersion(next.stream.versioned_name)) return;
     if (rendition && !isLive(next.stream) && !next.stream.is_length_estimated)
@@ -240,8 +251,10 @@ export class Session implements Subscriber {
     this.#liveOrigin = headerReceivedAt - header.live_ms;
     if (body && !header.is_thinned)
       this.#stored.saveSegment(next, header.number, header.layers, body);
-    const startTime = headerReceivedAt + header.hold_ms;
-    this.#addSegment(header.number, header.layers, header.is_jump, startTime, body);
+    const slowMs = header.live_ms > 0 ? policy.computeSlowStartTime(now - headerReceivedAt) : 0;
+    const startTime = headerReceivedAt + header.hold_ms + slowMs;
+    const playback = { ...header, offset_ms: Math.max(0, (header.offset_ms ?? 0) - slowMs) };
+    this.#addSegment(header.number, header.layers, header.is_jump, startTime, body, playback);
   }
 
   onEnd({ name, segment_count: segmentCount, is_length_estimated: isEstimated }: EndMessage): void {
@@ -355,20 +368,25 @@ export class Session implements Subscriber {
     isJump: boolean,
     startTime: number,
     body?: ArrayBuffer,
+    { offset_ms: offsetMs = 0, rate = 1 }: Partial<SegmentMessage> = {},
   ): void {
     const { policy } = this.channel;
     const { position } = this.#sink.pollStatus();
     this.#isNextSegmentMissing = false;
     const isFirst = this.#layerCounts.size === 0;
+    const start = segment * SEGMENT_SECONDS + offsetMs / 1000;
     if (isFirst || isJump)
-      this.#discardBuffer(toSegment(position) === segment ? position : segment * SEGMENT_SECONDS);
-    policy.onSegment(performance.now(), segment, isJump, startTime);
+      this.#discardBuffer(toSegment(position) === segment && !offsetMs ? position : start);
+    const playMs = (1000 * SEGMENT_SECONDS - offsetMs) / rate;
+    policy.onSegment(performance.now(), segment, isJump, startTime, playMs);
     if ((isFirst || isJump) && VIEWER_STATES[policy.getState()] === "starting")
       this.#sink.holdPlayback();
     for (const key of this.#layerCounts.keys())
       if (key < toSegment(position)) this.#layerCounts.delete(key);
     this.#layerCounts.set(segment, layerCount);
-    this.#sink.appendSegment(body ?? this.#readCopy(segment));
+    this.#rates.set(segment, rate);
+    for (const key of this.#rates.keys()) if (!this.#layerCounts.has(key)) this.#rates.delete(key);
+    this.#sink.appendSegment(body ?? this.#readCopy(segment), rate);
     if (segment + 1 === this.#rendition!.stream.segment_count) this.#endPlayback();
   }
 
@@ -531,7 +549,12 @@ export class Session implements Subscriber {
 
   #getBufferedMs(position: number): number {
     if (this.#layerCounts.size === 0) return 0;
-    return 1000 * Math.max(0, this.channel.policy.getNextSegment() * SEGMENT_SECONDS - position);
+    let seconds = this.channel.policy.getNextSegment() * SEGMENT_SECONDS - position;
+    for (const [segment, rate] of this.#rates) {
+      const unplayed = Math.min((segment + 1) * SEGMENT_SECONDS - position, SEGMENT_SECONDS);
+      seconds += Math.max(0, unplayed) * (1 / rate - 1);
+    }
+    return 1000 * Math.max(0, seconds);
   }
 
   #getPhase(status: SinkStatus, bufferedMs: number): Phase {

@@ -102,11 +102,11 @@ export class SinkDriver {
   }
 
   /** Appends nothing if `body` resolves to undefined. */
-  appendSegment(body: ArrayBuffer | Promise<ArrayBuffer | undefined>): void {
+  appendSegment(body: ArrayBuffer | Promise<ArrayBuffer | undefined>, rate: number): void {
     const generation = this.#generation;
     this.#enqueueCall(async (sink) => {
       const bytes = await body;
-      if (bytes) await sink.appendSegment(bytes);
+      if (bytes) await sink.appendSegment(bytes, rate);
       if (generation === this.#generation) this.#isSeeking = false;
     });
   }

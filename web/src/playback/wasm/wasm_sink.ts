@@ -2,6 +2,7 @@ import { sleep } from "../../common/async";
 import type { MediaSink, MediaType, SinkStatus } from "../media_sink";
 import { AudioClock } from "./audio_clock";
 import { demuxFragment } from "./mp4_demuxer";
+import { stretchTime } from "./time_stretch";
 import { drawImage, WasmDecoder } from "./wasm_decoder";
 
 const VIDEO_TIMESCALE = 90_000;
@@ -14,7 +15,17 @@ interface Frame {
   data: ArrayBuffer;
 }
 
-/** Plays through WebAssembly decoders, a canvas and Web Audio. */
+/** From `time` on the clock, the stream plays from `position` at `rate`. */
+interface RateSpan {
+  time: number;
+  position: number;
+  rate: number;
+}
+
+/**
+ * Plays through WebAssembly decoders, a canvas and Web Audio. The positions of the clock, the frames
+ * and the buffer's end are in playing time, which equals the stream's until a rate differs from 1.
+ */
 export class WasmSink implements MediaSink {
   readonly element = Object.assign(document.createElement("canvas"), { width: 0, height: 0 });
   /** Two layers decode at three times real time on one desktop core. */
@@ -26,6 +37,9 @@ export class WasmSink implements MediaSink {
   /** The decoded frame that is shown next. */
   #nextPicture?: { position: number; image: Promise<ImageData> };
   #bufferEnd = 0;
+  /** The playing time minus the stream's time, at the end of the buffer. */
+  #timeShift = 0;
+  #rateSpans: RateSpan[] = [];
   #isPaused = false;
   #isStreamEnded = false;
   #hasDecodeError = false;
@@ -44,12 +58,14 @@ export class WasmSink implements MediaSink {
     this.#frames = [];
     this.#nextPicture = undefined;
     this.#bufferEnd = position;
+    this.#timeShift = 0;
+    this.#rateSpans = [];
     this.#isStreamEnded = false;
     this.#clock.resetTo(position);
     return Promise.resolve();
   }
 
-  async appendSegment(segment: ArrayBuffer): Promise<void> {
+  async appendSegment(segment: ArrayBuffer, rate = 1): Promise<void> {
     const tracks = demuxFragment(segment);
     const video = this.#mediaType === "video" ? tracks.shift() : undefined;
     const [audio] = tracks;
@@ -57,16 +73,24 @@ export class WasmSink implements MediaSink {
     if (!mainTrack) throw new Error("the segment has no track");
     // A thinned segment has half of the usual frame rate.
     const samplesPerSecond = (video ? VIDEO_TIMESCALE : AUDIO_TIMESCALE) / mainTrack.sampleDuration;
-    const start = mainTrack.decodeTime / mainTrack.sampleDuration / samplesPerSecond;
-    video?.samples.forEach((data, index) =>
-      this.#frames.push({
-        position: start + index / samplesPerSecond,
-        isKeyFrame: index === 0,
-        data,
-      }),
-    );
-    if (audio) this.#clock.addChunk(start, await this.#decoder.decodeAudio(audio.samples));
-    this.#bufferEnd = start + mainTrack.samples.length / samplesPerSecond;
+    const position = mainTrack.decodeTime / mainTrack.sampleDuration / samplesPerSecond;
+    const duration = mainTrack.samples.length / samplesPerSecond;
+    const time = position + this.#timeShift;
+    let playTime = duration / rate;
+    if (audio) {
+      const channels = await this.#decoder.decodeAudio(audio.samples);
+      const stretched = stretchTime(channels, rate);
+      playTime = duration * (stretched[0]!.length / channels[0]!.length);
+      this.#clock.addChunk(time, stretched);
+    }
+    const actualRate = duration / playTime;
+    video?.samples.forEach((data, index) => {
+      const frameTime = time + index / samplesPerSecond / actualRate;
+      this.#frames.push({ position: frameTime, isKeyFrame: index === 0, data });
+    });
+    this.#rateSpans.push({ time, position, rate: actualRate });
+    this.#timeShift += playTime - duration;
+    this.#bufferEnd = time + playTime;
   }
 
   endStream(): void {
@@ -75,7 +99,7 @@ export class WasmSink implements MediaSink {
 
   getStatus(): SinkStatus {
     return {
-      position: this.#clock.position,
+      position: this.#getStreamPosition(),
       isPaused: this.#isPaused,
       isMuted: this.#clock.isMuted(),
       hasEnded: this.#isStreamEnded && this.#clock.position >= this.#bufferEnd,
@@ -96,6 +120,13 @@ export class WasmSink implements MediaSink {
     this.#isClosed = true;
     this.#decoder.close();
     this.#clock.close();
+  }
+
+  #getStreamPosition(): number {
+    const time = this.#clock.position;
+    while (time >= (this.#rateSpans[1]?.time ?? Infinity)) this.#rateSpans.shift();
+    const [span] = this.#rateSpans;
+    return span ? span.position + (time - span.time) * span.rate : time;
   }
 
   async #presentFrames(): Promise<void> {

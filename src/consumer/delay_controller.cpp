@@ -1,0 +1,111 @@
+#include "consumer/delay_controller.hpp"
+
+#include <algorithm>
+
+namespace ridgecast {
+namespace {
+
+/// A peak falls by 1 s in about a minute.
+constexpr double kPeakDecayRate = 0.015;
+
+/// The wait for a beacon, one transfer, and the time in which a page decodes it.
+constexpr Duration kMinReserve = 550ms;
+/// Above this load, responses queue for each other, and stations are moved.
+constexpr double kIdleLoad = 0.15;
+/// For each unit of load above kIdleLoad: the growth of the reserve, and of the whole delay.
+constexpr Duration kReservePerLoad = 1330ms;
+constexpr Duration kDelayPerLoad = 3200ms;
+/// A radio that needs longer for one feed's layers is saturated, whatever the delay.
+constexpr Duration kMaxBurstTime = 1500ms;
+/// The mesh's and the last hop's measured peaks each get this much in addition.
+constexpr Duration kPeakMargin = 300ms;
+/// Layers that take longer are not worth the delay.
+constexpr Duration kMaxLayerTransitTime = 2s;
+/// The time between a base layer's arrival and its playback covers the loss of a pole: 1 s of
+/// missed beacons and a retune. A viewer may start with a little less.
+constexpr Duration kRoamTime = 1500ms;
+constexpr Duration kMinStartBuffer = 1300ms;
+constexpr Duration kInterruptionPenalty = 1s;
+/// The reserve's share of the delay that neither the mesh nor the burst needs.
+constexpr double kSpareTimeShare = 0.4;
+/// A first segment plays for at least this long, so that the second can follow in time.
+constexpr Duration kMinFirstPlayTime = 600ms;
+
+/// The margin rises by this share of a stall of up to kMaxCountedStall, and falls by kMarginStep
+/// with each arrival. It therefore settles where a few percent of the arrivals are stalled.
+constexpr double kMarginGain = 0.7;
+constexpr Duration kMaxCountedStall = 1s;
+constexpr Duration kMarginStep = 10ms;
+/// A longer stall is an outage or an overload, which no margin would cover.
+constexpr Duration kMaxMargin = 2s;
+
+Duration multiply_time(Duration time, double factor) {
+  return std::chrono::round<Duration>(time * factor);
+}
+
+}  // namespace
+
+void DecayingPeak::record_sample(Duration sample, TimePoint now) {
+  peak_ = std::max(get_peak(now), sample);
+  recorded_at_ = now;
+}
+
+Duration DecayingPeak::get_peak(TimePoint now) const {
+  return std::max(peak_ - multiply_time(now - recorded_at_, kPeakDecayRate), 0us);
+}
+
+void RoamingMargin::record_arrival(Duration stalled_time, TimePoint now) {
+  if (stalled_time > kMaxMargin) return;
+  const Duration step =
+      multiply_time(std::min(stalled_time, kMaxCountedStall), kMarginGain) - kMarginStep;
+  const Duration margin = std::min(get_margin(now) + step, kMaxMargin);
+  margin_ = {};
+  margin_.record_sample(margin, now);
+}
+
+void DelayController::record_transfer(Duration elapsed, TimePoint now) {
+  transfer_time_.record_sample(std::min(elapsed, PlayoutTarget::kMaxReserve), now);
+}
+
+void DelayController::record_interruption(Duration delay, TimePoint now) {
+  interrupted_delay_.record_sample(std::min(delay + kInterruptionPenalty, PlayoutTarget::kMaxDelay),
+                                   now);
+}
+
+void DelayController::record_late_layers(Duration delay, TimePoint now) {
+  interrupted_delay_.record_sample(std::min(delay + kPeakMargin, PlayoutTarget::kMaxDelay), now);
+}
+
+PlayoutTarget DelayController::compute_target(const DeliveryConditions& conditions,
+                                              std::optional<Duration> current_delay,
+                                              TimePoint now) const {
+  const double excess_load = std::max(conditions.load - kIdleLoad, 0.0);
+  const Duration queue_time = multiply_time(kReservePerLoad, excess_load);
+  const Duration burst_time = std::clamp(conditions.burst_time - queue_time, 0us, kMaxBurstTime);
+  const Duration mesh_time =
+      std::max(conditions.transit_time + kPeakMargin,
+               std::min(conditions.layer_transit_time, kMaxLayerTransitTime));
+  const Duration last_hop_time = std::max({kMinReserve + queue_time + burst_time,
+                                           kMinReserve + multiply_time(kDelayPerLoad, excess_load),
+                                           transfer_time_.get_peak(now) + kPeakMargin});
+  const Duration path_delay =
+      kSegmentDuration + conditions.roaming_margin +
+      std::max(mesh_time + last_hop_time, conditions.transit_time + kRoamTime);
+  const Duration delay = fixed_delay_.value_or(
+      std::min(std::max(path_delay, interrupted_delay_.get_peak(now)), PlayoutTarget::kMaxDelay));
+
+  const Duration spare_time =
+      std::min(delay, current_delay.value_or(delay)) - kSegmentDuration - mesh_time - burst_time;
+  const Duration reserve =
+      std::min(std::max(kMinReserve + queue_time, multiply_time(spare_time, kSpareTimeShare)),
+               PlayoutTarget::kMaxReserve);
+  const Duration start_delay = kSegmentDuration + conditions.transit_time +
+                               std::max(reserve, kMinStartBuffer) + conditions.roaming_margin;
+  return {.delay = delay,
+          .reserve = reserve,
+          .burst_time = burst_time,
+          .start_wait = std::max(kMinFirstPlayTime, reserve * 3 / 4),
+          .min_delay = fixed_delay_.value_or(std::min(delay, start_delay))};
+}
+
+}  // namespace ridgecast

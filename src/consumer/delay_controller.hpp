@@ -1,0 +1,69 @@
+#pragma once
+
+#include "content/playout_target.hpp"
+
+namespace ridgecast {
+
+/// The highest recent sample of a time, which decreases at a constant rate.
+class DecayingPeak {
+ public:
+  void record_sample(Duration sample, TimePoint now);
+  Duration get_peak(TimePoint now) const;
+
+ private:
+  Duration peak_{};
+  TimePoint recorded_at_;
+};
+
+/// What a node has measured of the way from the camera to one viewer.
+struct DeliveryConditions {
+  /// From a segment's publication until this node has its base layer.
+  Duration transit_time{};
+  /// The same for all the layers that the node fetches.
+  Duration layer_transit_time{};
+  /// How long the access radio takes to send one segment to all the viewers of the feed.
+  Duration burst_time{};
+  /// The share of the access radio's capacity that base layers take, or soon may.
+  double load = 0;
+  /// See RoamingMargin.
+  Duration roaming_margin{};
+};
+
+/// The delay that all of a pole's viewers need in addition because a change of pole takes long on
+/// this site. It tracks a high quantile of the stalls with which viewers arrive.
+class RoamingMargin {
+ public:
+  /// A playing viewer has arrived, and has been frozen for `stalled_time`.
+  void record_arrival(Duration stalled_time, TimePoint now);
+  Duration get_margin(TimePoint now) const { return margin_.get_peak(now); }
+
+ private:
+  DecayingPeak margin_;
+};
+
+/// Chooses one live viewer's PlayoutTarget: the capture of a segment, its time in the mesh, and a
+/// reserve for the last hop. It has no clock and does no I/O. journal/adaptive-delay.md has the
+/// measurements.
+class DelayController {
+ public:
+  /// With `fixed_delay`, every target has that delay.
+  explicit DelayController(std::optional<Duration> fixed_delay = {}) : fixed_delay_(fixed_delay) {}
+
+  /// The last hop took `elapsed` for one segment.
+  void record_transfer(Duration elapsed, TimePoint now);
+  /// The viewer has stalled or changed poles, and now plays at `delay`. Its target stays there at
+  /// first, since the cause is likely to recur.
+  void record_interruption(Duration delay, TimePoint now);
+  /// Enhancement layers have come too late for a segment that played at `delay`.
+  void record_late_layers(Duration delay, TimePoint now);
+  /// The viewer plays at `current_delay`, if it has started.
+  PlayoutTarget compute_target(const DeliveryConditions& conditions,
+                               std::optional<Duration> current_delay, TimePoint now) const;
+
+ private:
+  std::optional<Duration> fixed_delay_;
+  DecayingPeak transfer_time_;
+  DecayingPeak interrupted_delay_;
+};
+
+}  // namespace ridgecast
