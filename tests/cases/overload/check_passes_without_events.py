@@ -7,7 +7,7 @@
 import subprocess
 
 from harness.case import require_condition, run_case
-from harness.emulation import start_emulation
+from harness.emulation import read_summary, start_emulation
 
 SCENARIO = """
 duration_s = 25
@@ -19,7 +19,10 @@ audience = [{ name = "crowd", count = 4, watch = ["/site/live/0"], start_s = [10
 
 def detect_fault(checkout, is_control):
     with start_emulation(checkout, SCENARIO, "--skip-audit") as (process, output_directory):
-        require_condition(process.wait(timeout=100) == 0, "a valid run")
+        run_status = process.wait(timeout=100)
+        # A busy host makes a run invalid, which has its own status.
+        expected_status = 0 if read_summary(output_directory)["valid"] else 1
+        require_condition(run_status == expected_status, "a run with no violation")
 
         def run_check():
             return subprocess.run(
@@ -28,7 +31,7 @@ def detect_fault(checkout, is_control):
             ).returncode
 
         if is_control:
-            return run_check() != 0
+            return run_check() != run_status
         events_path, exit_statuses = output_directory / "history" / "events.jsonl", {}
         events_path.write_text("".join(events_path.read_text().splitlines(keepends=True)[:4]))
         exit_statuses["first 4 lines"] = run_check()
@@ -37,7 +40,7 @@ def detect_fault(checkout, is_control):
         events_path.unlink()
         exit_statuses["missing"] = run_check()
         print(exit_statuses)
-        return not all(status in (1, 2) for status in exit_statuses.values())
+        return not all(status == 2 for status in exit_statuses.values())
 
 
 run_case(detect_fault)
