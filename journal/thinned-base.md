@@ -91,6 +91,7 @@ One run each on seed 11, with overhearing and the phones' new contention window,
 | scenario | good sessions | admitted ratio | `thinned_ratio` | kbps |
 | --- | --- | --- | --- | --- |
 | festival-full x 1.35 | 0.9991 | 0.9994 | 0.093 | 652 |
+| festival-full x 1.8 | 0.9676 | 0.9943 | 0.175 | 563 |
 
 The target for `thinned_ratio` at x 1.35 is 0.02. settled-crowd, flash-crowd and x 3 were not run, and the PSNR of feeds was not measured again.
 
