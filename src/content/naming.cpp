@@ -1,6 +1,6 @@
 #include "content/naming.hpp"
 
-#include "content/stream.hpp"
+#include "content/part_stream.hpp"
 #include "ndn/tlv.hpp"
 
 namespace ridgecast {
@@ -40,6 +40,12 @@ std::uint8_t read_layer(ByteReader& reader) {
   const unsigned layer = text.size() == 1 ? text.front() - '0' : kMaxLayerCount;
   if (component_type != type::kGeneric || layer >= kMaxLayerCount) reader.invalidate();
   return layer;
+}
+
+void skip_part_keyword(ByteReader& reader) {
+  const auto component = ByteReader(reader).read_element();
+  if (component.type == type::kKeyword && is_part_keyword(to_string_view(component.value)))
+    reader.read_element();
 }
 
 bool skip_index_keyword(ByteReader& reader) {
@@ -132,6 +138,7 @@ ndn::Name get_content_name(const ndn::Name& name) {
 
 std::optional<PacketName> parse_packet_name(const ndn::Name& name) {
   ByteReader reader(skip_content_name(name));
+  skip_part_keyword(reader);
   read_number<std::uint64_t>(reader, type::kVersion);
   const std::size_t versioned_size = name.get_value().size() - reader.get_remaining().size();
   PacketName parsed;

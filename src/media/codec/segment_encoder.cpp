@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "media/codec/vp9_encoder.hpp"
+#include "media/format/segment_parts.hpp"
 
 extern "C" {
 #include <libavutil/cpu.h>
@@ -23,9 +24,10 @@ constexpr std::size_t kClipQueueCapacity = 20;
 
 }  // namespace
 
-SegmentEncoder::SegmentEncoder(const Preset& preset, bool is_live)
+SegmentEncoder::SegmentEncoder(const Preset& preset, bool is_live, unsigned part_count)
     : preset_(preset),
       is_live_(is_live),
+      part_count_(part_count),
       audio_encoder_([this](Bytes packet) { audio_packets_.push(std::move(packet)); }) {
   const int worker_count = is_live ? kLiveWorkers : std::min(av_cpu_count(), kMaxClipWorkers);
   for (int index = 0; index < worker_count; ++index) {
@@ -36,7 +38,7 @@ SegmentEncoder::SegmentEncoder(const Preset& preset, bool is_live)
 void SegmentEncoder::start_stream(const Ladder& ladder) {
   controller_.emplace(ladder, preset_);
   for (Worker& worker : workers_) {
-    worker.thread = start_producer(worker.segments, [this, &worker] { run_worker(worker); });
+    worker.thread = start_producer(worker.parts, [this, &worker] { run_worker(worker); });
   }
 }
 
@@ -72,7 +74,7 @@ void SegmentEncoder::cancel_stream() {
 
 SegmentEncoder::Picture* SegmentEncoder::SegmentInput::read_picture(std::size_t index) {
   while (pictures.size() <= index) {
-    std::optional<Picture> picture = queue.pop();
+    std::optional<Picture> picture = worker.pictures.pop();
     if (!picture) return nullptr;
     pictures.push_back(std::move(*picture));
   }
@@ -80,8 +82,7 @@ SegmentEncoder::Picture* SegmentEncoder::SegmentInput::read_picture(std::size_t 
 }
 
 void SegmentEncoder::run_worker(Worker& worker) {
-  for (SegmentInput input{worker.pictures}; input.read_picture(0) != nullptr;
-       input.pictures.clear()) {
+  for (SegmentInput input{worker}; input.read_picture(0) != nullptr; input.pictures.clear()) {
     if (!is_live_) input.read_picture(kFramesPerSegment - 1);
     std::unique_lock lock(controller_mutex_);
     LadderController controller = controller_.value();
@@ -89,7 +90,7 @@ void SegmentEncoder::run_worker(Worker& worker) {
     controller.choose_base_size();
     std::optional<Layers> layers;
     while (!(layers = encode_segment(input, controller))) controller.set_base_reduced(true);
-    worker.segments.push({std::move(*layers), get_monotonic_time()});
+    worker.parts.push({std::move(*layers), get_monotonic_time(), /*is_last=*/true});
   }
 }
 
@@ -122,39 +123,52 @@ std::optional<SegmentEncoder::Layers> SegmentEncoder::encode_pictures(
   Vp9Encoder encoder(controller.get_layer_sizes(), preset_,
                      is_live_ ? live_speeds : preset_.clip_speeds,
                      is_live_ ? kLiveThreadsPerWorker : 1);
+  const unsigned part_frame_count = kFramesPerSegment / part_count_;
   Layers layers;
   for (unsigned index = 0; index < kFramesPerSegment; ++index) {
     const Picture* picture = input.read_picture(index);
     if (picture == nullptr) break;
     auto frames = encoder.encode_picture(*picture->frame, picture->is_scene_change,
                                          controller.get_rate_controllers());
-    if (controller.should_restart_segment()) return std::nullopt;
+    if (index < part_frame_count && controller.should_restart_segment()) return std::nullopt;
     for (std::size_t layer = 0; layer < layers.size(); ++layer) {
       layers[layer].video_frames.push_back(std::move(frames[layer]));
     }
+    if ((index + 1) % part_frame_count == 0 && index + 1 < kFramesPerSegment)
+      input.worker.parts.push({std::exchange(layers, {}), get_monotonic_time()});
     const std::lock_guard lock(controller_mutex_);
     if (is_live_) controller_ = controller;
   }
   return layers;
 }
 
-std::optional<EncodedSegment> SegmentEncoder::read_segment() {
-  auto result = workers_[read_segment_count_++ % workers_.size()].segments.pop();
-  if (!result) return std::nullopt;
-  auto& [layers, encoded_time] = *result;
-  SegmentSamples& base = layers.front();
-  EncodedSegment segment{.frame_count = static_cast<unsigned>(base.video_frames.size()),
-                         .timing = {.encoded_time = encoded_time}};
-  while (base.audio_packets.size() * kFramesPerSegment <
-         segment.frame_count * kAudioPacketsPerSegment) {
-    auto packet = audio_packets_.pop();
-    if (!packet) return std::nullopt;
-    base.audio_packets.push_back(std::move(*packet));
+std::optional<EncodedSegment> SegmentEncoder::read_segment(
+    const std::function<void(std::vector<Bytes>)>& on_part) {
+  const auto encode_payloads = [](const Layers& layers) {
+    std::vector<Bytes> payloads;
+    std::ranges::transform(layers, std::back_inserter(payloads), encode_layer_payload);
+    return payloads;
+  };
+  Worker& worker = workers_[read_segment_count_++ % workers_.size()];
+  Layers layers;
+  unsigned frame_count = 0;
+  while (std::optional<Part> part = worker.parts.pop()) {
+    SegmentSamples& base = part->layers.front();
+    frame_count += base.video_frames.size();
+    while ((layers.front().audio_packets.size() + base.audio_packets.size()) * kFramesPerSegment <
+           std::size_t{frame_count} * kAudioPacketsPerSegment) {
+      auto packet = audio_packets_.pop();
+      if (!packet) return std::nullopt;
+      base.audio_packets.push_back(std::move(*packet));
+    }
+    if (part_count_ > 1 && !base.video_frames.empty()) on_part(encode_payloads(part->layers));
+    for (std::size_t layer = 0; layer < layers.size(); ++layer)
+      append_samples(layers[layer], std::move(part->layers[layer]));
+    if (part->is_last)
+      return EncodedSegment{
+          encode_payloads(layers), frame_count, {.encoded_time = part->encoded_time}};
   }
-  for (const SegmentSamples& layer : layers) {
-    segment.payloads.push_back(encode_layer_payload(layer));
-  }
-  return segment;
+  return std::nullopt;
 }
 
 }  // namespace ridgecast::media

@@ -13,7 +13,7 @@ namespace ridgecast::media {
 /// Each segment begins with a key picture, so successive segments are encoded in parallel.
 class SegmentEncoder {
  public:
-  SegmentEncoder(const Preset& preset, bool is_live);
+  SegmentEncoder(const Preset& preset, bool is_live, unsigned part_count = 1);
   ~SegmentEncoder() { cancel_stream(); }
 
   /// Precedes the first picture.
@@ -25,8 +25,10 @@ class SegmentEncoder {
   /// Makes a blocked or later write_picture() throw. Any thread may call it.
   void cancel_stream();
 
-  /// Waits for the next segment. Returns nullopt after the last.
-  std::optional<EncodedSegment> read_segment();
+  /// Waits for the next segment. Returns nullopt after the last. With several parts, it passes each
+  /// to `on_part` as soon as it is encoded.
+  std::optional<EncodedSegment> read_segment(
+      const std::function<void(std::vector<Bytes>)>& on_part = {});
 
  private:
   using Layers = std::array<SegmentSamples, kMaxLayerCount>;
@@ -34,13 +36,18 @@ class SegmentEncoder {
     FramePtr frame;
     bool is_scene_change = false;
   };
+  struct Part {
+    Layers layers;
+    Duration encoded_time{};
+    /// The last part of a short segment can be empty.
+    bool is_last = false;
+  };
   /// Worker w encodes the segments whose number is w modulo the worker count.
   struct Worker {
     explicit Worker(std::size_t queue_capacity) : pictures(queue_capacity) {}
 
     BlockingQueue<Picture> pictures;
-    /// Each with the time at which it was finished.
-    BlockingQueue<std::pair<Layers, Duration>> segments;
+    BlockingQueue<Part> parts;
     std::jthread thread;
   };
   /// The pictures of one segment, read on demand and kept in case the segment is restarted.
@@ -48,7 +55,7 @@ class SegmentEncoder {
     /// Returns null if the stream ends before `index`.
     Picture* read_picture(std::size_t index);
 
-    BlockingQueue<Picture>& queue;
+    Worker& worker;
     std::deque<Picture> pictures;
   };
   Worker& get_next_worker();
@@ -56,12 +63,14 @@ class SegmentEncoder {
   bool is_behind();
   void run_worker(Worker& worker);
   void calibrate_controller(SegmentInput& input, LadderController& controller) const;
-  // These return nullopt as soon as a base layer of the full size is too large for its rate.
+  // These return the last part, and queue the others. They return nullopt as soon as a base layer
+  // of the full size is too large for its rate, unless a part has been queued.
   std::optional<Layers> encode_pictures(SegmentInput& input, LadderController& controller);
   std::optional<Layers> encode_segment(SegmentInput& input, LadderController controller);
 
   Preset preset_;
   bool is_live_;
+  unsigned part_count_;
   BlockingQueue<Bytes> audio_packets_;
   AudioEncoder audio_encoder_;
   std::uint64_t written_frame_count_ = 0;

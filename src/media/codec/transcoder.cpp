@@ -1,5 +1,6 @@
 #include "media/codec/transcoder.hpp"
 
+#include "content/part_stream.hpp"
 #include "media/codec/segment_encoder.hpp"
 #include "media/codec/timeline.hpp"
 
@@ -18,6 +19,10 @@ void check_options(const TranscodeOptions& options) {
   if (options.input.can_reconnect() && !options.is_live) {
     throw_invalid_input("{} is a live source: add --live", name);
   }
+  if (!is_valid_part_count(options.part_count) || (options.part_count > 1 && !options.is_live)) {
+    throw_invalid_input("part_count is {}; expected 1, or 2 or 4 for a live feed",
+                        options.part_count);
+  }
   if (options.is_looped && !options.is_live && !options.max_duration) {
     throw_invalid_input("--loop needs --live or --duration");
   }
@@ -31,7 +36,7 @@ class Transcoder::Pipeline {
       : options_(std::move(options)),
         verified_file_(std::move(verified_file)),
         source_(options_, verified_file_ ? &*verified_file_ : nullptr),
-        encoder_(options_.preset, options_.is_live),
+        encoder_(options_.preset, options_.is_live, options_.part_count),
         thread_(start_producer(ladders_, [this] { run_conversion(); })) {}
 
   ~Pipeline() {
@@ -41,7 +46,7 @@ class Transcoder::Pipeline {
 
   std::optional<EncodedSegment> read_segment() {
     if (!ladder_) ladder_ = ladders_.pop();
-    auto segment = ladder_ ? encoder_.read_segment() : std::nullopt;
+    auto segment = ladder_ ? encoder_.read_segment(options_.on_part) : std::nullopt;
     if (!segment) ladders_.pop();  // Throws the error that ended the conversion, if any.
     if (const auto timing = segment ? timings_.pop() : std::nullopt) {
       const Duration encoded_time = std::max(segment->timing.encoded_time, timing->encoded_time);

@@ -35,6 +35,11 @@ void check_sent_data(const RunIndex& run, Violations& violations) {
     if (run.site.has_fault(event.node, {event.time, event.time}, FaultAction::corrupt)) return;
     violations.add_violation(Promise::integrity, event, "sent wrong bytes as {}", sent.name);
   });
+  run.history.visit_events<PartPublished>([&](const Event& event, const PartPublished& part) {
+    if (run.log.find_part(part)->digests == part.digests) return;
+    violations.add_violation(Promise::integrity, event, "signed other bytes as part {} of {}",
+                             part.index, describe_segment(run, part));
+  });
 }
 
 void check_custody(const RunIndex& run, Violations& violations) {

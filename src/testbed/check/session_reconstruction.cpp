@@ -21,6 +21,8 @@ class SessionBuilder {
   void add_event(const Event& event) {
     if (const auto* received = std::get_if<SegmentReceived>(&event.data)) {
       add_arrival(event, *received);
+    } else if (const auto* part = std::get_if<PartReceived>(&event.data)) {
+      add_part_arrival(event, *part);
     } else if (const auto* played = std::get_if<SegmentPlayed>(&event.data)) {
       add_playback(event, *played);
     } else if (const auto* failed = std::get_if<SessionFailed>(&event.data)) {
@@ -59,6 +61,14 @@ class SessionBuilder {
     std::size_t layer_count = 0;
     unsigned verified_layer_count = 0;
     bool is_thinned = false;
+    /// Of the segment, if `verified_layer_count` is not 0. An incomplete one has its nominal
+    /// values.
+    Duration published_at{};
+    Duration segment_length{};
+
+    bool is_playable(const SegmentPlayed& played) const {
+      return time <= played.started_at && layer_count >= played.layer_count;
+    }
   };
   /// What one SegmentPlayed event covers, whether it counts as playing or as frozen.
   struct Span {
@@ -77,31 +87,100 @@ class SessionBuilder {
                                 "got layers above the thinned base of {}",
                                 describe_segment(run_, received));
     }
-    unsigned verified_count =
+    const unsigned verified_count =
         is_thinned ? 1 : verify_arrival(run_, event, received, received.digests, violations_);
-    if (verified_count > 0 && run_.log.find_stream(received.stream)->name != session_.name) {
-      violations_.add_violation(Promise::integrity, event, "asked for {} and got {}", session_.name,
-                                describe_segment(run_, received));
-      verified_count = 0;
+    Arrival arrival{event.time, received.digests.size()};
+    if (verified_count > 0 && check_name(event, received)) {
+      arrival = {event.time, received.digests.size(), verified_count,
+                 is_thinned, published->published_at, published->length};
     }
-    arrivals_.emplace(received,
-                      Arrival{event.time, received.digests.size(), verified_count, is_thinned});
+    arrivals_.emplace(received, arrival);
+  }
+
+  void add_part_arrival(const Event& event, const PartReceived& received) {
+    const PartPublished* published = run_.log.find_part(received);
+    const LayerDigests& digests = received.digests;
+    const LayerDigests expected = published != nullptr ? published->digests : LayerDigests();
+    const auto mismatch = std::ranges::mismatch(digests, expected).in1;
+    const auto verified_count = static_cast<unsigned>(mismatch - digests.begin());
+    if (mismatch != digests.end()) {
+      violations_.add_violation(*mismatch == 0 ? Promise::layer_order : Promise::integrity, event,
+                                "got {} layer {} in part {} of {}",
+                                *mismatch == 0 ? "no" : "a wrong", verified_count, received.index,
+                                describe_segment(run_, received));
+    }
+    Arrival arrival{event.time, digests.size()};
+    if (verified_count > 0 && check_name(event, received)) {
+      arrival.verified_layer_count = verified_count;
+      arrival.published_at =
+          published->submitted_at + kSegmentLength - get_part_period(received).end;
+      arrival.segment_length = kSegmentLength;
+    }
+    part_arrivals_.emplace(received, arrival);
+  }
+
+  bool check_name(const Event& event, SegmentReference reference) {
+    const PublishedStream* stream = run_.log.find_stream(reference.stream);
+    if (stream != nullptr && stream->name == session_.name) return true;
+    violations_.add_violation(Promise::integrity, event, "asked for {} and got {}", session_.name,
+                              describe_segment(run_, reference));
+    return false;
+  }
+
+  static Interval get_part_period(const PartReference& part) {
+    const Duration length = kSegmentLength / std::max(part.count, 1U);
+    return {part.index * length, (part.index + 1) * length};
+  }
+
+  /// Returns the playable part that contains the time `offset` of the segment, or null.
+  const std::pair<const PartReference, Arrival>* find_part_arrival(const SegmentPlayed& played,
+                                                                   Duration offset) const {
+    const SegmentReference segment = played;
+    for (auto entry = part_arrivals_.lower_bound({segment});
+         entry != part_arrivals_.end() && SegmentReference(entry->first) == segment; ++entry) {
+      const Interval period = get_part_period(entry->first);
+      if (period.start <= offset && offset < period.end && entry->second.is_playable(played))
+        return &*entry;
+    }
+    return nullptr;
+  }
+
+  /// Returns the arrival from which `played` can be decoded: its segment, or all parts up to its
+  /// end. Adds a violation if there is none.
+  std::optional<Arrival> find_played_arrival(const Event& event, const SegmentPlayed& played) {
+    const auto whole = arrivals_.find(played);
+    if (whole != arrivals_.end() && whole->second.is_playable(played)) return whole->second;
+    const Duration start_offset = played.start_offset.value_or(0s);
+    std::optional<Arrival> weakest;
+    for (Duration offset = 0s; !weakest || offset < played.end_offset.value_or(kSegmentLength);) {
+      const auto* part = find_part_arrival(played, offset);
+      if (part == nullptr) {
+        if (offset < start_offset && find_part_arrival(played, start_offset) != nullptr) {
+          violations_.add_violation(Promise::layer_order, event,
+                                    "played layers of {} that an earlier part lacked",
+                                    describe_segment(run_, played));
+        } else {
+          violations_.add_violation(Promise::integrity, event, "played {} before it arrived",
+                                    describe_segment(run_, played));
+        }
+        return std::nullopt;
+      }
+      if (!weakest || part->second.verified_layer_count < weakest->verified_layer_count)
+        weakest = part->second;
+      offset = get_part_period(part->first).end;
+    }
+    return weakest;
   }
 
   void add_playback(const Event& event, const SegmentPlayed& played) {
-    const auto arrival = arrivals_.find(played);
-    if (arrival == arrivals_.end() || arrival->second.time > played.started_at ||
-        arrival->second.layer_count < played.layer_count) {
-      return violations_.add_violation(Promise::integrity, event, "played {} before it arrived",
-                                       describe_segment(run_, played));
-    }
-    const unsigned layer_count = std::min(played.layer_count, arrival->second.verified_layer_count);
+    const std::optional<Arrival> arrival = find_played_arrival(event, played);
+    if (!arrival) return;
+    const unsigned layer_count = std::min(played.layer_count, arrival->verified_layer_count);
     if (layer_count == 0) return;
-    const PublishedSegment& segment = *run_.log.find_segment(played);
     const Interval media{played.start_offset.value_or(0s),
-                         played.end_offset.value_or(segment.length)};
+                         played.end_offset.value_or(arrival->segment_length)};
     const double rate = played.playback_rate.value_or(1);
-    if (media.start < 0s || media.start >= media.end || media.end > segment.length ||
+    if (media.start < 0s || media.start >= media.end || media.end > arrival->segment_length ||
         rate < kMinValidRate) {
       return violations_.add_violation(
           Promise::integrity, event, "played {} s to {} s of {} at the rate {}",
@@ -109,7 +188,7 @@ class SessionBuilder {
     }
     const Duration play_time = compute_play_time(media.get_length(), rate);
     const Span span{
-        played, media, {played.started_at, played.started_at + play_time}, segment.length};
+        played, media, {played.started_at, played.started_at + play_time}, arrival->segment_length};
     if (!check_order(event, span)) return;
     skipped_ += measure_skipped_video(span);
     previous_ = span;
@@ -117,11 +196,11 @@ class SessionBuilder {
 
     const double counted_rate = std::min(rate, session_.is_live ? kMaxLiveRate : 1);
     skipped_ += std::chrono::round<Duration>(media.get_length() * (1 - counted_rate / rate));
-    const Duration captured_at = segment.published_at - kSegmentLength + media.start;
+    const Duration captured_at = arrival->published_at - kSegmentLength + media.start;
     std::vector<Playback>& playbacks = session_.playbacks;
     playbacks.push_back({played, span.period, layer_count,
                          session_.is_live ? played.started_at - captured_at : 0s,
-                         std::exchange(skipped_, {}), counted_rate, arrival->second.is_thinned,
+                         std::exchange(skipped_, {}), counted_rate, arrival->is_thinned,
                          playbacks.empty() || playbacks.back().segment != span.segment});
   }
 
@@ -160,6 +239,7 @@ class SessionBuilder {
   Violations& violations_;
   Session session_;
   std::map<SegmentReference, Arrival> arrivals_;
+  std::map<PartReference, Arrival> part_arrivals_;
   std::optional<Span> previous_;
   /// Since the last playback that counted.
   Duration skipped_{};

@@ -49,6 +49,21 @@ struct SegmentPublished : SegmentReference {
 BOOST_DESCRIBE_STRUCT(SegmentPublished, (SegmentReference),
                       (submitted_at, length, digests, sizes, thinned_digest))
 
+/// Part `index` of the `count` equal parts of a live segment, which may never be completed.
+struct PartReference : SegmentReference {
+  unsigned index = 0;
+  unsigned count = 0;
+
+  auto operator<=>(const PartReference&) const = default;
+};
+BOOST_DESCRIBE_STRUCT(PartReference, (SegmentReference), (index, count))
+
+struct PartPublished : PartReference {
+  Duration submitted_at{};
+  LayerDigests digests;
+};
+BOOST_DESCRIBE_STRUCT(PartPublished, (PartReference), (submitted_at, digests))
+
 struct CustodyAcknowledged : SegmentReference {
   unsigned layer = 0;
   std::uint64_t custodian_key_id = 0;
@@ -75,6 +90,11 @@ struct SegmentReceived : SegmentReference {
   LayerDigests digests;
 };
 BOOST_DESCRIBE_STRUCT(SegmentReceived, (SegmentReference), (digests))
+
+struct PartReceived : PartReference {
+  LayerDigests digests;
+};
+BOOST_DESCRIBE_STRUCT(PartReceived, (PartReference), (digests))
 
 /// A span of one segment that plays at one rate; by default, all of it in real time.
 struct SegmentPlayed : SegmentReference {
@@ -288,7 +308,7 @@ using EventData =
                  UsageSample, AuditFetchEnded, FaultStarted, AuditFetchStarted, AlteredDataSent,
                  RepliesSent, BlockReceived, UplinkUsage, AirtimeSample, AirtimeAccount, JamSample,
                  PoleSelected, AssociationRefused, RefusalEnded, ProcessSample, AnnouncementSigned,
-                 AnnouncementsReceived>;
+                 AnnouncementsReceived, PartPublished, PartReceived>;
 
 struct Event {
   Duration time{};

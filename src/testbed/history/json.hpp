@@ -30,7 +30,7 @@ inline bool is_later_member(std::string_view name) {
          name == "backbone_channel_count" || name == "pole_channels" ||
          name == "access_2ghz_channel_count" || name == "access_2ghz_unicast_mbps" ||
          name == "capture_ratio" || name == "capture_miss" || name == "rate_steps" ||
-         name == "thinned_kbps";
+         name == "thinned_kbps" || name == "part_count";
 }
 
 /// Returns true for the optional members that most events lack. They are omitted instead of null.

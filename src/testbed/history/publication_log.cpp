@@ -42,6 +42,7 @@ bool PublicationLog::is_relevant(const Event& event) {
   return std::holds_alternative<NodeStarted>(event.data) ||
          std::holds_alternative<StreamPublished>(event.data) ||
          std::holds_alternative<SegmentPublished>(event.data) ||
+         std::holds_alternative<PartPublished>(event.data) ||
          std::holds_alternative<CustodyAcknowledged>(event.data);
 }
 
@@ -52,6 +53,8 @@ void PublicationLog::add_event(const Event& event) {
     streams_.emplace(stream->stream, PublishedStream{*stream, event.node});
   } else if (const auto* segment = std::get_if<SegmentPublished>(&event.data)) {
     add_segment(*segment);
+  } else if (const auto* part = std::get_if<PartPublished>(&event.data)) {
+    parts_.emplace(*part, *part);
   } else if (const auto* acknowledgement = std::get_if<CustodyAcknowledged>(&event.data)) {
     add_acknowledgement(event.time, *acknowledgement);
   }
@@ -81,6 +84,11 @@ void PublicationLog::add_acknowledgement(Duration time,
 const PublishedStream* PublicationLog::find_stream(std::uint64_t stream) const {
   const auto found = streams_.find(stream);
   return found == streams_.end() ? nullptr : &found->second;
+}
+
+const PartPublished* PublicationLog::find_part(const PartReference& reference) const {
+  const auto found = parts_.find(reference);
+  return found == parts_.end() ? nullptr : &found->second;
 }
 
 const PublishedSegment* PublicationLog::find_segment(SegmentReference reference) const {

@@ -53,6 +53,8 @@ class PublicationLog {
   /// Both return null for something that was never published.
   const PublishedStream* find_stream(std::uint64_t stream) const;
   const PublishedSegment* find_segment(SegmentReference reference) const;
+  /// Returns the first publication of the part, or null.
+  const PartPublished* find_part(const PartReference& reference) const;
 
  private:
   void add_segment(const SegmentPublished& published);
@@ -60,6 +62,7 @@ class PublicationLog {
 
   std::map<std::uint64_t, NodeIndex> nodes_by_key_id_;
   std::map<std::uint64_t, PublishedStream> streams_;
+  std::map<PartReference, PartPublished> parts_;
 };
 
 }  // namespace ridgecast::testbed

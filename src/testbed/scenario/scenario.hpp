@@ -136,6 +136,9 @@ struct SiteSettings {
   std::vector<std::uint32_t> rendition_kbps{255, 465, 1160, 2430};
   /// The rate of a thinned base layer; at most `layer_kbps[0]`.
   std::uint32_t thinned_kbps = 200;
+  /// Cameras also sign each segment in this many parts. Parts can lower the delay by up to 1.5 s,
+  /// but are off because no forwarder carries them yet; see journal/signed-parts.md.
+  unsigned part_count = 1;
   double size_jitter = 0.15;
   RadioSettings backbone;
   /// Equal to `backbone` if `access_channel_count` is 0.
@@ -168,7 +171,7 @@ struct SiteSettings {
 BOOST_DESCRIBE_STRUCT(SiteSettings, (),
                       (name, seed, duration, profile, relay_cache_bytes, relay_custody_bytes,
                        phone_cache_bytes, pending_limit, layer_kbps, rendition_kbps, thinned_kbps,
-                       size_jitter, backbone, access, access_channel_count,
+                       part_count, size_jitter, backbone, access, access_channel_count,
                        access_2ghz_channel_count, access_2ghz_unicast_mbps, backbone_channel_count,
                        uplink, power))
 

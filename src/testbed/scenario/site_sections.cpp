@@ -150,7 +150,12 @@ std::vector<std::uint32_t> derive_rendition_rates(const std::vector<std::uint32_
 }
 
 void parse_media(const TomlValue& table, std::size_t max_layer_count, SiteSettings& settings) {
-  table.check_keys({"layer_kbps", "rendition_kbps", "thinned_kbps", "size_jitter"});
+  table.check_keys({"layer_kbps", "rendition_kbps", "thinned_kbps", "part_count", "size_jitter"});
+  if (const TomlValue part_count = table["part_count"]) {
+    const double count = part_count.get_number({1, 4});
+    if (count != 1 && count != 2 && count != 4) part_count.throw_error("must be 1, 2 or 4");
+    settings.part_count = static_cast<unsigned>(count);
+  }
   table["size_jitter"].read_number(settings.size_jitter, kFractionRange);
   std::vector<std::uint32_t>& layer_kbps = settings.layer_kbps;
   if (const TomlValue rates = table["layer_kbps"]) {

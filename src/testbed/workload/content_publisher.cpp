@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "media/format/layer_payload.hpp"
+#include "media/format/segment_parts.hpp"
 #include "media/format/thinned_base.hpp"
 #include "media/format/vp9_header.hpp"
 #include "testbed/scenario/sampling.hpp"
@@ -68,11 +69,14 @@ ContentPublisher::ContentPublisher(const PublicationSpec& planned, const Workloa
     const Duration now = recorder.get_run_time();
     if (spec.find_last_power_loss(now)) publish_time_ = now + kSegmentLength;
     start_publication();
+    if (spec.part_count > 1)
+      part_writer_.emplace(*publication_, node.get_transport(), *node.get_config().identity,
+                           spec.part_count);
   }
-  timer_.start_at(recorder.to_time_point(publish_time_));
+  timer_.start_at(recorder.to_time_point(planned.is_live ? get_part_time() : publish_time_));
 }
 
-void ContentPublisher::on_timer() { planned_.is_live ? publish_live_segment() : publish_clip(); }
+void ContentPublisher::on_timer() { planned_.is_live ? publish_live_part() : publish_clip(); }
 
 void ContentPublisher::start_publication() {
   PublishRequest request{.publisher = *node_.get_config().identity};
@@ -91,21 +95,49 @@ void ContentPublisher::start_publication() {
 void ContentPublisher::publish_clip() {
   start_publication();
   for (Duration offset = 0s; offset < planned_.length; offset += kSegmentLength) {
-    append_segment(std::min(kSegmentLength, planned_.length - offset));
+    const Duration length = std::min(kSegmentLength, planned_.length - offset);
+    append_segment(generate_payloads(length), length);
   }
   check_publication_step(publication_->finish_stream(planned_.length), planned_.name);
   record_segments(publication_->get_status().stream);
 }
 
-void ContentPublisher::publish_live_segment() {
-  if (recorder_.get_run_time() - publish_time_ > kMaxCaptureLateness) {
-    publish_time_ = recorder_.get_run_time();
+Duration ContentPublisher::get_part_time() const {
+  return publish_time_ - kSegmentLength * (spec_.part_count - 1 - part_index_) / spec_.part_count;
+}
+
+void ContentPublisher::publish_live_part() {
+  const Duration lateness = recorder_.get_run_time() - get_part_time();
+  if (lateness > kMaxCaptureLateness) {
+    publish_time_ += lateness + kSegmentLength / spec_.part_count;
   } else {
-    append_segment(kSegmentLength);
-    record_segments(publication_->get_status().stream);
+    if (part_writer_) append_part();
+    if (++part_index_ == spec_.part_count) {
+      append_segment(parts_.empty() ? generate_payloads(kSegmentLength)
+                                    : part_writer_.value().take_segment_payloads().value(),
+                     kSegmentLength);
+      record_segments(publication_->get_status().stream);
+      part_index_ = 0;
+      publish_time_ += kSegmentLength;
+    }
   }
-  publish_time_ += kSegmentLength;
-  if (publish_time_ < spec_.duration) timer_.start_at(recorder_.to_time_point(publish_time_));
+  if (get_part_time() < spec_.duration) timer_.start_at(recorder_.to_time_point(get_part_time()));
+}
+
+void ContentPublisher::append_part() {
+  if (part_index_ == 0) {
+    parts_ = media::split_into_parts(generate_payloads(kSegmentLength), spec_.part_count)
+                 .value_or(std::vector<std::vector<Bytes>>());
+  }
+  if (parts_.empty()) return;
+  LayerDigests digests;
+  std::ranges::transform(parts_[part_index_], std::back_inserter(digests), compute_payload_digest);
+  const auto result = part_writer_.value().append_part(std::move(parts_[part_index_]));
+  check_publication_step(result, planned_.name);
+  if (const std::optional<SegmentKey> key = *result) {
+    recorder_.record_event(PartPublished{
+        {to_reference(*key), part_index_, spec_.part_count}, get_part_time(), std::move(digests)});
+  }
 }
 
 std::vector<Bytes> ContentPublisher::generate_payloads(Duration length) const {
@@ -123,11 +155,13 @@ std::vector<Bytes> ContentPublisher::generate_payloads(Duration length) const {
     payloads[0] = create_thinnable_payload(std::move(payloads[0]),
                                            1.0 * spec_.thinned_kbps / spec_.layer_kbps[0]);
   }
+  // Only a payload that consists of frames can be divided into parts.
+  for (std::size_t layer = 1; part_writer_ && layer < payloads.size(); ++layer)
+    payloads[layer] = create_thinnable_payload(std::move(payloads[layer]), 0.5);
   return payloads;
 }
 
-void ContentPublisher::append_segment(Duration length) {
-  std::vector<Bytes> payloads = generate_payloads(length);
+void ContentPublisher::append_segment(std::vector<Bytes> payloads, Duration length) {
   SegmentPublished segment{{0, segment_count_++}, publish_time_, length};
   for (const Bytes& payload : payloads) {
     segment.digests.push_back(compute_payload_digest(payload));

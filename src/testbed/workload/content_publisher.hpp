@@ -1,5 +1,6 @@
 #pragma once
 
+#include "producer/part_writer.hpp"
 #include "testbed/cdn/caching_proxy.hpp"
 #include "testbed/workload/node_recorder.hpp"
 #include "testbed/workload/workload_spec.hpp"
@@ -18,8 +19,12 @@ class ContentPublisher {
   void on_timer();
   void start_publication();
   void publish_clip();
-  void publish_live_segment();
-  void append_segment(Duration length);
+  /// Publishes the next part of a feed, and with the last part its segment.
+  void publish_live_part();
+  /// Returns when the capture of the next part of a feed ends.
+  Duration get_part_time() const;
+  void append_part();
+  void append_segment(std::vector<Bytes> payloads, Duration length);
   std::vector<Bytes> generate_payloads(Duration length) const;
   /// Records the segments that wait for the producer to choose their version.
   void record_segments(const StreamPtr& stream);
@@ -32,6 +37,11 @@ class ContentPublisher {
   Duration publish_time_;
   SegmentNumber segment_count_ = 0;
   std::unique_ptr<Publication> publication_;
+  /// Present for a feed with several parts.
+  std::optional<PartWriter> part_writer_;
+  unsigned part_index_ = 0;
+  /// Those of the current segment. Empty if its layers are too small to be divided.
+  std::vector<std::vector<Bytes>> parts_;
   std::optional<StreamId> recorded_stream_;
   std::vector<SegmentPublished> unrecorded_segments_;
   /// Each with the index of its segment in `unrecorded_segments_`.

@@ -81,6 +81,7 @@ WorkloadSpec create_workload_spec(const SitePlan& plan, NodeIndex node, std::str
                     settings.duration, settings.layer_kbps, settings.size_jitter};
   if (strategy == kCdnStrategy) spec.rendition_kbps = settings.rendition_kbps;
   spec.thinned_kbps = settings.thinned_kbps;
+  if (!spec.is_cdn()) spec.part_count = settings.part_count;
   spec.path_mtu = std::min({settings.backbone.mtu, settings.access.mtu, LinkProperties().mtu});
   if (planned.role == DeviceRole::phone) {
     if (!plan.get_group(planned).choices.empty()) spec.viewer = plan.get_group(planned);

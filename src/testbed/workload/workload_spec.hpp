@@ -40,6 +40,7 @@ struct WorkloadSpec {
   bool should_record_announcements = false;
   /// Seeded base layers can be thinned to this rate. 0 or the base rate means that they cannot.
   std::uint32_t thinned_kbps = 0;
+  unsigned part_count = 1;
 
   bool is_cdn() const { return !rendition_kbps.empty(); }
   /// Returns the latest of `power_loss_times` before `time`.
@@ -49,7 +50,7 @@ BOOST_DESCRIBE_STRUCT(WorkloadSpec, (),
                       (node, seed, duration, layer_kbps, size_jitter, publications,
                        power_loss_times, viewer, is_clip_probe, is_http_server, rendition_kbps,
                        path_mtu, announcements, should_record_announcements, wall_clock_start,
-                       thinned_kbps))
+                       thinned_kbps, part_count))
 
 /// An instruction from the RunDirector to one node's workload. Absent members change nothing.
 struct WorkloadCommand {

@@ -5,6 +5,7 @@
 
 #include "media/codec/transcoder.hpp"
 #include "media/format/fragmented_mp4.hpp"
+#include "media/format/segment_parts.hpp"
 #include "media/format/thinned_base.hpp"
 
 extern "C" {
@@ -167,6 +168,31 @@ TEST_P(BaseSizeTest, HoldsTheBaseRateWhenNoiseBeginsInsideASegment) {
                          build_file({clip.parameters, {payloads}}, {1, 4})),
               expected);
   }
+}
+
+TEST(Transcoder, TheSegmentsOfAFeedAreTheJoinsOfTheirPartsEvenIfNoiseBeginsInOne) {
+  const int descriptor = memfd_create("footage", 0);
+  const std::string path = fmt::format("/dev/fd/{}", descriptor);
+  run_command(fmt::format("ffmpeg -v error -y -f lavfi -i \"testsrc2=320x180:30:3,noise=c0s=100:"
+                          "c0f=t:enable='gte(t,0.7)',eq=contrast=3\" -f yuv4mpegpipe {}",
+                          path),
+              {});
+  std::vector<std::vector<Bytes>> parts;
+  const Clip clip =
+      encode_input({.input = resolve_input(path),
+                    .is_live = true,
+                    .preset = kLightPreset,
+                    .part_count = 4,
+                    .on_part = [&](std::vector<Bytes> part) { parts.push_back(std::move(part)); }});
+  close(descriptor);
+  ASSERT_EQ(clip.segments.size(), 2);
+  ASSERT_EQ(parts.size(), 6);
+  EXPECT_TRUE(split_into_parts(clip.segments[0], 4).value() ==
+              std::vector(parts.begin(), parts.begin() + 4));
+  EXPECT_TRUE(join_part_payloads(std::span(parts).subspan(4)).value() == clip.segments[1]);
+  EXPECT_EQ(probe_file("-select_streams v -show_entries frame=width",
+                       build_file({clip.parameters, {parts[0]}}, {4})),
+            Lines(15, "320"));
 }
 
 TEST(Transcoder, EncodesAClipToTheSameBytesOnAnyNumberOfCores) {

@@ -163,6 +163,7 @@ TEST(Scenario, NamesTheKeyAndLineOfEachError) {
            {"media.layer_kbps = [20000, 20000]", "at most 35000 kbps in total"},
            {"media.rendition_kbps = [200]", "must list a rate for each of the 4 layers"},
            {"media.thinned_kbps = 301", "'media.thinned_kbps' must be between 1 and 300"},
+           {"media.part_count = 3", "'media.part_count' must be 1, 2 or 4"},
            {"radio.backbone.capture_ratio = 2", "'radio.backbone.capture_ratio' must be between"},
            {"radio.access.capture_ratio = 1", "'radio.access.capture_ratio' is an unknown key"},
            {"radio.access.rate_steps = [[20, 0]]", "has the factor 0, expected 0.01 to 100"},

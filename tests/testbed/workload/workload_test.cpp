@@ -93,6 +93,30 @@ TEST_F(Workloads, PublishesEachClipOnceAcrossARestart) {
   EXPECT_THAT(list_published_names(), testing::ElementsAre("/site/c/0", "/site/c/1", "/site/c/2"));
 }
 
+TEST_F(Workloads, ACameraSignsEachPartAsItsCaptureEndsAndNoNameTwice) {
+  start_site(R"(media.part_count = 4
+                cameras = [{ name = "/site/live", position = [0, 0] }]
+                audience = [{ count = 1, watch = ["/site/*"], start_s = 10 }]
+                faults = [{ at_s = 21.2, for_s = 1, action = "kill", target.role = "publisher" }])");
+  interrupt_power();
+  finish_run();
+  const RunIndex run(history);
+  int part_count = 0;
+  int incomplete_count = 0;
+  history.visit_events<PartPublished>([&](const Event& event, const PartPublished& part) {
+    ++part_count;
+    EXPECT_EQ(event.time, part.submitted_at);
+    const PublishedSegment* segment = run.log.find_segment(part);
+    if (segment == nullptr) {
+      incomplete_count += event.time < 22s ? 1 : 0;
+      return;
+    }
+    EXPECT_EQ(segment->published_at - part.submitted_at, (3 - part.index) * 500ms);
+  });
+  EXPECT_GT(part_count, 100);
+  EXPECT_GT(incomplete_count, 0);
+}
+
 TEST_F(Workloads, PublishesANewVersionAfterACameraRestarts) {
   start_site(R"(cameras = [{ name = "/site/live", position = [0, 0] }]
                 audience = [{ count = 1, watch = ["/site/*"], start_s = 10 }]

@@ -1,0 +1,81 @@
+#include "media/format/segment_parts.hpp"
+
+#include <fmt/format.h>
+
+namespace ridgecast::media {
+
+void append_samples(SegmentSamples& samples, SegmentSamples part) {
+  std::ranges::move(part.video_frames, std::back_inserter(samples.video_frames));
+  std::ranges::move(part.audio_packets, std::back_inserter(samples.audio_packets));
+}
+
+Result<std::vector<std::vector<Bytes>>> split_into_parts(std::span<const Bytes> payloads,
+                                                         unsigned part_count) {
+  std::vector<std::vector<Bytes>> parts(part_count);
+  for (const Bytes& payload : payloads) {
+    const Result<SegmentSamples> samples = decode_layer_payload(payload);
+    if (!samples || samples->video_frames.size() != kFramesPerSegment)
+      return make_error(ErrorCode::invalid_input, "the payload is not that of a whole segment");
+    for (unsigned index = 0; index < part_count; ++index) {
+      const auto copy_run = [&](const std::vector<Bytes>& list) {
+        return std::vector(list.begin() + std::ssize(list) * index / part_count,
+                           list.begin() + std::ssize(list) * (index + 1) / part_count);
+      };
+      parts[index].push_back(encode_layer_payload(
+          {copy_run(samples->video_frames), copy_run(samples->audio_packets)}));
+    }
+  }
+  return parts;
+}
+
+Result<std::vector<Bytes>> join_part_payloads(std::span<const std::vector<Bytes>> parts) {
+  std::size_t layer_count = parts.empty() ? 0 : kMaxLayerCount;
+  for (const std::vector<Bytes>& part : parts) layer_count = std::min(layer_count, part.size());
+  if (layer_count == 0) return make_error(ErrorCode::invalid_input, "a part has no base layer");
+  std::vector<Bytes> payloads;
+  for (std::size_t layer = 0; layer < layer_count; ++layer) {
+    SegmentSamples samples;
+    for (const std::vector<Bytes>& part : parts) {
+      Result<SegmentSamples> decoded = decode_layer_payload(part[layer]);
+      if (!decoded) return tl::unexpected(decoded.error());
+      append_samples(samples, std::move(*decoded));
+    }
+    if (samples.video_frames.size() > kFramesPerSegment ||
+        samples.audio_packets.size() > kAudioPacketsPerSegment) {
+      return make_error(
+          ErrorCode::invalid_input,
+          fmt::format("the parts have {} frames and {} packets; the limits are {} and {}",
+                      samples.video_frames.size(), samples.audio_packets.size(), kFramesPerSegment,
+                      kAudioPacketsPerSegment));
+    }
+    payloads.push_back(encode_layer_payload(samples));
+  }
+  return payloads;
+}
+
+Result<Segment> rebuild_segment(const Stream& feed, const ManifestPtr& manifest,
+                                std::span<const Segment> parts) {
+  std::vector<std::vector<Bytes>> part_payloads;
+  for (const Segment& part : parts) {
+    std::vector<Bytes>& payloads = part_payloads.emplace_back();
+    while (payloads.size() < std::min(part.layers.size(), manifest->layers.size()))
+      payloads.push_back(assemble_layer(part, payloads.size()));
+  }
+  const Result<std::vector<Bytes>> payloads = join_part_payloads(part_payloads);
+  if (!payloads) return tl::unexpected(payloads.error());
+  Segment segment{manifest};
+  for (const Bytes& payload : *payloads) {
+    std::optional<LayerPackets> packets =
+        rebuild_layer(feed, *manifest, segment.layers.size(), payload);
+    if (!packets) {
+      return make_error(
+          ErrorCode::unauthorized,
+          fmt::format("layer {} of the parts does not match the manifest of segment {}",
+                      segment.layers.size(), manifest->key.segment));
+    }
+    segment.layers.push_back(std::move(*packets));
+  }
+  return segment;
+}
+
+}  // namespace ridgecast::media
