@@ -77,8 +77,14 @@ come while the poles learn, and while viewers gain 1 s of delay in each 20 s. In
 - Requests to move from a load of 0.12 raised main-stage x 1.2 from 0.933, 0.934 and 0.987 to 0.978, 0.944 and 0.996 (seeds 31 to 33). Disassociations from 0.15, or 0.3 while playing, gave 0.984, 0.951 and 0.997.
   But the requests cost main-stage 0.003 and front-row 0.1 in single runs with overhearing, and disassociating idle phones early cost reluctant-phones 0.01 to 0.02. The thresholds are unchanged.
 
+## Off by default
+
+Good sessions come before the picture, and both before the delay. jam-detour loses 0.12 of its good sessions and reluctant-phones 0.05, where the limit is 0.005, and festival-1000 keeps 85% of its picture, where it is 90%.
+So the target stays fixed at 6.9 s unless `adaptive_delay` is set. The rates and the start part-way into a segment apply either way.
+
 ## Open
 
+- One phone that keeps reconnecting raises the `RoamingMargin` of all its pole's pages.
 - `bench/camera_to_screen.py` ran once, on a host whose encoder was short of CPU: 4.2 s at the first picture, medians of 4.7 and 5.6 s, and 0.25 s from tap to picture. The least target is 3.5 s after the encoder.
 - festival-1000 last had 4.4 s, 85% of the picture at 6.9 s and 4.2 switches a minute (seed 31, with overhearing), before the fixes for missed layers above.
 - `CpuBudgetTest` and `CrowdRecoveryTest` depend on their seeds. On the former's site, the smooth share was 0.63 to 0.99 over six seeds before this change, and 0.71 to 0.98 with it; the means are 0.87 and 0.82.

@@ -163,7 +163,8 @@ std::string parse_origin_url(const TomlValue& value) {
 
 GatewayConfig parse_gateway(const TomlValue& root, const path& directory) {
   const TomlValue table = root["gateway"];
-  table.check_keys({"listen", "web_root", "max_connections", "max_connections_per_address"});
+  table.check_keys(
+      {"listen", "web_root", "max_connections", "max_connections_per_address", "adaptive_delay"});
   const path program_directory = std::filesystem::read_symlink("/proc/self/exe").parent_path();
   GatewayConfig gateway{parse_host_port(table["listen"]),
                         program_directory.parent_path() / "share/ridgecast/web"};
@@ -242,7 +243,10 @@ DaemonConfig parse_root(const TomlValue& root, const path& directory) {
     config.node.position = {x, y};
   }
   parse_faces(root, config);
-  if (root["gateway"]) config.gateway = parse_gateway(root, directory);
+  if (const TomlValue gateway = root["gateway"]) {
+    config.gateway = parse_gateway(root, directory);
+    gateway["adaptive_delay"].read_boolean(config.node.has_adaptive_delay);
+  }
   return config;
 }
 

@@ -77,7 +77,7 @@ Gateway::Gateway(EventLoop& loop, Node& node, GatewayConfig config, telemetry::C
       hls_routes_(node.get_environment().scheduler, media_files_, node.get_directory(),
                   node.get_inventory_service(), node.get_consumer(), playout_, players_,
                   hls_sessions_),
-      pages_(node, players_),
+      pages_(node, players_, select_fixed_live_delay(node.get_config())),
       server_(loop, node.get_environment().counters, config_.listen.host, config_.listen.port,
               {.max_connections = config_.max_connections,
                .max_connections_per_address = config_.max_connections_per_address},

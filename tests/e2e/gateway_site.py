@@ -67,12 +67,12 @@ def decode_hls(url: str, *output_options: object) -> tuple[int, int]:
 
 
 class GatewaySite:
-    def __init__(self, site: Site) -> None:
+    def __init__(self, site: Site, **gateway_settings: Any) -> None:
         self.crew, *self.poles = site.add_chain()
         for index, pole in enumerate(self.poles):
             pole.config["position"] = [50 * index, 10 * (index % 2)]
         self.gateway = self.poles[-1]
-        self.url = self.gateway.enable_gateway(web_root=WEB_ROOT)
+        self.url = self.gateway.enable_gateway(web_root=WEB_ROOT, **gateway_settings)
         self.gateway.config["operator_token_sha256"] = OPERATOR_TOKEN_DIGEST
         site.start()
 

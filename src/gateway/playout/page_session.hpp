@@ -57,6 +57,11 @@ class PageSession : public WaiterHook {
   ndn::Name offered_feed_;
 };
 
+/// Returns the PageContext::fixed_live_delay of a node's pages.
+inline std::optional<Duration> select_fixed_live_delay(const NodeConfig& config) {
+  return config.has_adaptive_delay ? std::nullopt : std::optional(PlayoutTarget::kMaxDelay);
+}
+
 /// Serves all the open pages of one node.
 class PageService {
  public:

@@ -16,7 +16,7 @@ class GatewayBackend {
   /// `response` comes from get_players() and is not an error.
   virtual MessageBody build_body(const gateway::PlayerResponse& response) = 0;
   /// See PageContext::fixed_live_delay.
-  virtual std::optional<Duration> get_fixed_live_delay() const { return std::nullopt; }
+  virtual std::optional<Duration> get_fixed_live_delay() const = 0;
   /// Answers another pole's `rendition_request`.
   virtual OperationHandle serve_pole(const Message& /*request*/,
                                      const std::function<void(const Message&)>& /*send_response*/) {

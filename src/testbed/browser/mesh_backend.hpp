@@ -15,10 +15,12 @@ class MeshBackend final : public GatewayBackend {
   MeshBackend(HttpHost& host, LayerSlicer slice_layer)
       : slice_size_(host.slice_size),
         slice_layer_(std::move(slice_layer)),
+        fixed_live_delay_(gateway::select_fixed_live_delay(host.node.get_config())),
         playout_(host.node.get_environment(), host.node.get_consumer(), host.node.get_transport(),
                  host.node.get_cell()) {}
 
   gateway::PlayerService& get_players() override { return playout_; }
+  std::optional<Duration> get_fixed_live_delay() const override { return fixed_live_delay_; }
 
   MessageBody build_body(const gateway::PlayerResponse& response) override {
     const Segment& segment = *response.segment;
@@ -33,6 +35,7 @@ class MeshBackend final : public GatewayBackend {
  private:
   std::size_t slice_size_;
   LayerSlicer slice_layer_;
+  std::optional<Duration> fixed_live_delay_;
   gateway::PlayoutService playout_;
 };
 

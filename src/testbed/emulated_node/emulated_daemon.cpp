@@ -164,6 +164,7 @@ void apply_settings(const EmulationSettings& settings, DaemonConfig& config) {
   config.node.cache_bytes = settings.cache_bytes;
   config.node.custody_bytes = settings.custody_bytes;
   config.node.pending_limit = settings.pending_limit;
+  config.node.has_adaptive_delay = settings.has_adaptive_delay;
   // A socket's path has at most 107 bytes, and the output directory can have any depth.
   config.control_socket = std::filesystem::proximate(config.control_socket);
   config.ndn_socket = std::filesystem::proximate(config.ndn_socket);

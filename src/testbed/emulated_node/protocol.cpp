@@ -16,7 +16,7 @@ BOOST_DESCRIBE_STRUCT(DeviceSettings, (),
                        associated_pole))
 BOOST_DESCRIBE_STRUCT(EmulationSettings, (),
                       (strategy, devices, workload, cache_bytes, custody_bytes, pending_limit,
-                       fault_socket, multicast_releases_path, has_real_gateway))
+                       has_adaptive_delay, fault_socket, multicast_releases_path, has_real_gateway))
 BOOST_DESCRIBE_STRUCT(CrowdSettings, (), (workloads, site_certificate_path, cache_bytes))
 
 namespace {

@@ -59,6 +59,7 @@ EmulationSettings create_settings(const SitePlan& plan, const std::vector<Port*>
       .cache_bytes = node.cache_bytes,
       .custody_bytes = node.custody_bytes,
       .pending_limit = node.pending_limit,
+      .has_adaptive_delay = node.has_adaptive_delay,
       .fault_socket = path("../..") / kFaultSocketFile};
   for (const Port* port : ports) settings.devices.push_back(port->device);
   return settings;

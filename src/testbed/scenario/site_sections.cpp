@@ -291,11 +291,12 @@ SiteSettings parse_settings(const TomlValue& root, const ScenarioOverrides& over
   settings.profile =
       overrides.profile.value_or(profile ? profile.get_enumerator<Profile>() : Profile::field);
   const TomlValue relays = root["relays"];
-  relays.check_keys(
-      {"grid", "positions", "csv", "cache_mb", "custody_mb", "pending_limit", "cpu_percent"});
+  relays.check_keys({"grid", "positions", "csv", "cache_mb", "custody_mb", "pending_limit",
+                     "cpu_percent", "adaptive_delay"});
   read_megabytes(relays["cache_mb"], settings.relay_cache_bytes);
   read_megabytes(relays["custody_mb"], settings.relay_custody_bytes);
   relays["pending_limit"].read_integer(settings.pending_limit, {1, 1e7});
+  relays["adaptive_delay"].read_boolean(settings.has_adaptive_delay);
   relays["cpu_percent"].read_number(settings.relay_cpu_percent, {0.1, 1e4});
   root["phones"].check_keys({"cache_mb"});
   read_megabytes(root["phones"]["cache_mb"], settings.phone_cache_bytes);

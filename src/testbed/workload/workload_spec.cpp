@@ -46,6 +46,7 @@ NodeConfig create_node_config(const SitePlan& plan, NodeIndex index, const Ident
   NodeConfig config;
   config.site_certificate = site.certificate;
   config.pending_limit = plan.settings.pending_limit;
+  config.has_adaptive_delay = plan.settings.has_adaptive_delay;
   if (node.role == DeviceRole::phone) {
     config.cache_bytes = plan.settings.phone_cache_bytes;
     return config;
