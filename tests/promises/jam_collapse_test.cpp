@@ -43,7 +43,7 @@ Scenario load_side_branch_scenario() {
   return scenario;
 }
 
-// About half of the seeds miss this bound.
+// Some other seeds miss this bound; see docs/known-bugs.md.
 TEST(JamCollapseTest, AJamOnASideBranchSparesAFullMainField) {
   Scenario scenario = load_side_branch_scenario();
   for (int index = 0; index < 6; ++index, ++scenario.settings.seed) {
