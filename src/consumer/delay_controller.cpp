@@ -88,24 +88,27 @@ PlayoutTarget DelayController::compute_target(const DeliveryConditions& conditio
   const Duration last_hop_time = std::max({kMinReserve + queue_time + burst_time,
                                            kMinReserve + multiply_time(kDelayPerLoad, excess_load),
                                            transfer_time_.get_peak(now) + kPeakMargin});
+  const unsigned part_count = fixed_delay_ || excess_load > 0 ? 1 : conditions.max_part_count;
+  const Duration capture_time = kSegmentDuration / part_count;
   const Duration path_delay =
-      kSegmentDuration + conditions.roaming_margin +
+      capture_time + conditions.roaming_margin +
       std::max(mesh_time + last_hop_time, conditions.transit_time + kRoamTime);
   const Duration delay = fixed_delay_.value_or(
       std::min(std::max(path_delay, interrupted_delay_.get_peak(now)), PlayoutTarget::kMaxDelay));
 
   const Duration spare_time =
-      std::min(delay, current_delay.value_or(delay)) - kSegmentDuration - mesh_time - burst_time;
+      std::min(delay, current_delay.value_or(delay)) - capture_time - mesh_time - burst_time;
   const Duration reserve =
       std::min(std::max(kMinReserve + queue_time, multiply_time(spare_time, kSpareTimeShare)),
                PlayoutTarget::kMaxReserve);
-  const Duration start_delay = kSegmentDuration + conditions.transit_time +
+  const Duration start_delay = capture_time + conditions.transit_time +
                                std::max(reserve, kMinStartBuffer) + conditions.roaming_margin;
   return {.delay = delay,
           .reserve = reserve,
           .burst_time = burst_time,
           .start_wait = std::max(kMinFirstPlayTime, reserve * 3 / 4),
-          .min_delay = fixed_delay_.value_or(std::min(delay, start_delay))};
+          .min_delay = fixed_delay_.value_or(std::min(delay, start_delay)),
+          .part_count = part_count};
 }
 
 }  // namespace ridgecast

@@ -27,6 +27,8 @@ struct DeliveryConditions {
   double load = 0;
   /// See RoamingMargin.
   Duration roaming_margin{};
+  /// The most parts for each segment that the feed, the mesh and the viewer support now.
+  unsigned max_part_count = 1;
 };
 
 /// The delay that all of a pole's viewers need in addition because a change of pole takes long on

@@ -26,7 +26,7 @@ struct PlayoutTarget {
   static constexpr Duration kMaxDelay = 6900ms;
   static constexpr Duration kMaxReserve = 2s;
 
-  /// From the capture of a picture to its playback. It must exceed kSegmentDuration.
+  /// From the capture of a picture to its playback. It must exceed get_part_duration().
   Duration delay = kMaxDelay;
   /// The part of `delay` that is kept for the last hop. It must be positive.
   Duration reserve = kMaxReserve;
@@ -38,6 +38,11 @@ struct PlayoutTarget {
   Duration min_delay = delay;
   /// A viewer that would play further behind skips ahead.
   Duration max_delay = 8s;
+  /// The number of parts in which the viewer gets each segment, or 1 for whole segments.
+  unsigned part_count = 1;
+
+  /// Returns how long the camera captures before it publishes what the viewer is sent at once.
+  constexpr Duration get_part_duration() const { return kSegmentDuration / part_count; }
 
   /// Returns `reserve` relative to kMaxReserve. Each threshold is proportional to it.
   constexpr double get_scale() const { return to_seconds(reserve) / to_seconds(kMaxReserve); }

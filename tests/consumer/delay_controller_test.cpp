@@ -16,6 +16,15 @@ TEST(DelayControllerTest, AnIdleSiteKeepsOnlyWhatTheLossOfAPoleTakes) {
   EXPECT_EQ(compute_delay(kIdleConditions), 3550ms);
 }
 
+TEST(DelayControllerTest, PartsShortenTheDelayOnlyOnAnIdleRadio) {
+  DeliveryConditions conditions = kIdleConditions;
+  conditions.max_part_count = 4;
+  EXPECT_EQ(compute_delay(conditions), compute_delay(kIdleConditions) - 1500ms);
+  EXPECT_EQ(DelayController().compute_target(conditions, std::nullopt, {}).part_count, 4);
+  conditions.load = 0.7;
+  EXPECT_EQ(DelayController().compute_target(conditions, std::nullopt, {}).part_count, 1);
+}
+
 TEST(DelayControllerTest, EachMeasurementRaisesTheDelayUpToTheMaximum) {
   for (const DeliveryConditions& conditions : {DeliveryConditions{.transit_time = 1s},
                                                {.layer_transit_time = 1800ms},
