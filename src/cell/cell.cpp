@@ -147,7 +147,10 @@ double Cell::forecast_demand() {
 }
 
 void Cell::record_thinned_share(const Client& client, double share) {
-  if (Viewer* viewer = viewers_.find_viewer(client.id)) viewer->thinned_share = share;
+  Viewer* viewer = viewers_.find_viewer(client.id);
+  if (viewer == nullptr) return;
+  // A new viewer's first segments can all be sent before the next periodic update.
+  if (std::exchange(viewer->thinned_share, share) == 1 && share < 1) update_thinning();
 }
 
 bool Cell::should_thin(const Client& client) const {

@@ -23,10 +23,10 @@ REWRITE_HEADERS = """window.WebSocket = class extends WebSocket {
 RATE_CHANGES = (
     """{offset_ms: message.number ? 0 : 1000, rate: [1, 0.95, 1.05, 1][message.number]}"""
 )
+# Chromium's `played` starts at 0 if the position is set before the metadata has loaded.
 RECORD_RATES = """window.rates = [];
 addEventListener("ratechange", ({target}) => rates.push(target.playbackRate), true);
-addEventListener("seeked", ({target}) => window.startPosition ??= target.played.length
-  ? target.played.start(0) : target.currentTime, true);"""
+addEventListener("playing", ({target}) => window.startPosition ??= target.currentTime, true);"""
 RECORD_SOUND = """window.chunks = [];
 const copyToChannel = AudioBuffer.prototype.copyToChannel;
 AudioBuffer.prototype.copyToChannel = function (samples, channel) {

@@ -43,7 +43,7 @@ def test_the_page_plays_thinned_segments_and_does_not_store_them(
         page.wait_for_element("[data-phase=ended]")
         segments = page.evaluate_script(LIST_SEGMENTS)
         thinned_numbers = {segment["number"] for segment in segments if "is_thinned" in segment}
-        assert len(thinned_numbers) >= SEGMENT_COUNT - 1
+        assert len(thinned_numbers) == SEGMENT_COUNT
         picture_count = page.evaluate_script(
             "pictureCount" if uses_webassembly else "recording.frameCount"
         )

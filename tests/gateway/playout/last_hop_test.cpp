@@ -114,6 +114,19 @@ TEST_F(LastHopTest, AFullRadioThinsTheNewestViewersThatAcceptItAfterAllLostTheir
   EXPECT_EQ(fetch_segment(3, /*accepts_thinned=*/false), std::pair(1, false));
 }
 
+TEST_F(LastHopTest, AFullRadioThinsAViewersFirstThinnableSegment) {
+  std::vector<Bytes> payloads = media::build_thinnable_payloads();
+  payloads.resize(kMaxLayerCount, Bytes(100));
+  clip = mesh.publish_clip(nodes[0], "/site/thinnable", {payloads});
+  ASSERT_TRUE(fetch_response(ViewerId{1}).segment);
+  const double byte_rate = (cell::kTuning.thinning_load - cell.get_load().current * 5 / 6) *
+                           scheduler.estimate_byte_capacity();
+  ASSERT_EQ(cell.admit_browser({ViewerId{99}, [] { return std::nullopt; }}, byte_rate, false),
+            cell::Admission::admitted);
+  EXPECT_TRUE(
+      fetch_response(ViewerId{1}, {.buffered_time = 6s, .accepts_thinned = true}).is_thinned);
+}
+
 TEST_F(LastHopTest, APageOffTheRadioStartsWithTheBaseLayerOfACachedSegment) {
   const auto count_layers = [&](const PlayerRequest& request) {
     return fetch_response(std::nullopt, request).segment.value().layers.size();
