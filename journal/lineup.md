@@ -12,3 +12,9 @@ The attendee's page, gzipped: 30,487 bytes before, 30,943 with the offer's promp
 
 53 variants of `examples/lineup.csv`, as spreadsheets and people save it, gave 45 equal results, 5 refusals that name the cause (an empty file or column, a missing column, no rows, a NUL), and 3 results
 that differ as their text does. A set after midnight under the festival day's date is the one case that the file cannot settle; the order of its rows decides, with a warning.
+
+## Cells with two meanings
+
+A tester found four silent misreadings. `9:30` with no am or pm was always the morning, `0.25` was always 00:25, stages "1.1" and "11" were merged, and a row that began with "# " was skipped.
+Times are now resolved from the notations of the whole file, as the order of day and month already was, and are refused if the file does not decide. Guessing that festivals play in the evening would
+have been wrong for a morning programme. The cost: a file whose times are all from 10:00 to 12:59 needs am and pm.

@@ -89,10 +89,16 @@ std::string_view get_logo_type(ByteSpan logo) {
 
 std::string normalize_stage_title(std::string_view title) {
   std::vector<std::string> words;
-  boost::split(words, boost::to_lower_copy(std::string(title)),
-               [](unsigned char byte) { return byte < 0x80 && std::isalnum(byte) == 0; });
+  boost::split(words, boost::to_lower_copy(std::string(title)), [](unsigned char byte) {
+    return byte < 0x80 && std::isalnum(byte) == 0 && byte != '+';
+  });
   std::erase_if(words, [](const std::string& word) { return word == "the" || word == "stage"; });
-  return boost::join(words, "");
+  std::string key;
+  for (const std::string& word : words) {
+    if (!key.empty() && boost::is_digit()(key.back()) && boost::is_digit()(word[0])) key += '.';
+    key += word;
+  }
+  return key;
 }
 
 std::optional<ndn::Name> find_stage_feed(const LineupStage& stage,

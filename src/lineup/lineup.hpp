@@ -41,7 +41,8 @@ std::optional<Lineup> decode_lineup(ByteSpan content);
 /// Returns the media type of a PNG, JPEG, WebP or SVG file, or an empty string.
 std::string_view get_logo_type(ByteSpan logo);
 
-/// Returns `title` without case, spaces, punctuation and the words "the" and "stage".
+/// Returns `title` without case, spaces, punctuation and the words "the" and "stage". It keeps `+`,
+/// and a dot between two numbers.
 std::string normalize_stage_title(std::string_view title);
 /// Returns `stage.feed`, or else the only one of `feeds` that has the stage's title as its title or
 /// as the last component of its name.

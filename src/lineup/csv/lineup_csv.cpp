@@ -155,9 +155,15 @@ std::vector<SetRow> read_set_rows(const LineupTable& table, std::vector<std::str
   std::vector<SetRow> sets;
   std::string stage, date;
   for (const CsvRow& row : table.rows) {
-    if (row.is_comment || row.cells == table.header.cells) continue;
+    if (row.cells == table.header.cells) continue;
     const auto get_cell = [&](Column column) { return column ? row.get_cell(*column) : ""; };
     run_for_line(row.line, [&] {
+      if (row.is_comment) {
+        if (get_cell(columns.start).find_first_of("0123456789") == std::string_view::npos) return;
+        throw_invalid_input(
+            "'# {:.40}' may begin a comment or a set; delete the row, or the space after '#'",
+            row.cells[0]);
+      }
       check_quotes(row, table.header.cells.size());
       // A merged cell, or a heading above its rows, has its value only once.
       if (row.cells.size() == 1 && is_date_text(row.cells[0])) {
@@ -187,6 +193,18 @@ std::vector<SetRow> read_set_rows(const LineupTable& table, std::vector<std::str
   }
   if (sets.empty()) throw_invalid_input("no set follows the header in line {}", table.header.line);
   return sets;
+}
+
+void resolve_notations(std::vector<SetRow>& rows) {
+  std::set<TimeNotation> notations;
+  for (const SetRow& row : rows)
+    notations.insert({row.start.notation, row.end.value_or(row.start).notation});
+  for (SetRow& row : rows) {
+    run_for_line(row.line, [&] {
+      resolve_notation(row.start, notations);
+      if (row.end) resolve_notation(*row.end, notations);
+    });
+  }
 }
 
 const std::string& get_date_text(const SetRow& row) {
@@ -316,7 +334,8 @@ ParsedLineup parse_lineup_csv(std::string_view text, const date::time_zone& zone
   constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
   if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
   ParsedLineup lineup;
-  const std::vector<SetRow> rows = read_set_rows(find_table(text), lineup.warnings);
+  std::vector<SetRow> rows = read_set_rows(find_table(text), lineup.warnings);
+  resolve_notations(rows);
   for (const SetRow& row : rows) {
     if (!dates.order)
       dates.order = run_for_line(row.line, [&] { return infer_date_order(get_date_text(row)); });

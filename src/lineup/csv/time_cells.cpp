@@ -117,6 +117,8 @@ date::year_month_day assemble_date(DateTokens tokens, std::string_view text,
   return *std::ranges::min_element(candidates, {}, get_distance);
 }
 
+seconds to_time_of_day(double day_fraction) { return minutes(std::lround(day_fraction * 24 * 60)); }
+
 }  // namespace
 
 std::optional<DateOrder> infer_date_order(std::string_view text) {
@@ -145,12 +147,15 @@ TimeCell parse_time_cell(std::string_view text) {
   static const std::regex kTime(
       R"((?:(.*?\d.*?)(?:t|,? +(?:at +)?))?(\d\d?)(?:[:.h]?(\d\d)(?::(\d\d)(?:\.\d+)?)?)?)"
       R"( ?(?:([ap])\.?m\.?|(h|uhr))? ?(?:(z|utc)|([+-])(\d\d):?(\d\d))?)");
-  std::string cell = normalize_cell(text);
-  if (cell == "noon" || cell == "midnight") cell = cell == "noon" ? "12:00" : "24:00";
+  static const std::regex kLeadingYear(R"(^\d{4})");
+  const std::string cell = normalize_cell(text);
+  if (cell == "noon" || cell == "midnight")
+    return {"", hours(cell == "noon" ? 12 : 24), std::nullopt, TimeNotation::am_or_pm};
   std::smatch match;
   if (std::regex_match(cell, match, kSerial)) {
     const double day_fraction = std::stod("0." + match[2].str());
-    return {match[1] == "0" ? "" : match[1].str(), minutes(std::lround(day_fraction * 24 * 60))};
+    return {match[1] == "0" ? "" : match[1].str(), to_time_of_day(day_fraction), std::nullopt,
+            TimeNotation::day_fraction};
   }
   const bool is_time = std::regex_match(cell, match, kTime) &&
                        (match[3].matched || match[5].matched || match[6].matched);
@@ -167,7 +172,35 @@ TimeCell parse_time_cell(std::string_view text) {
     result.utc_offset =
         (hours(to_integer(match[9])) + minutes(to_integer(match[10]))) * (match[8] == "-" ? -1 : 1);
   }
+  const bool is_iso = result.utc_offset || std::regex_search(result.date_text, kLeadingYear);
+  if (match[5].matched) {
+    result.notation = TimeNotation::am_or_pm;
+  } else if (cell.size() == 4 && cell.starts_with("0.")) {
+    result.notation = TimeNotation::fraction_or_twenty_four_hour;
+  } else if (hour <= 12 && *match[2].first != '0' && !is_iso && !match[6].matched &&
+             cell.find('h', result.date_text.size()) == std::string::npos) {
+    result.notation = TimeNotation::twelve_or_twenty_four_hour;
+  }
   return result;
+}
+
+void resolve_notation(TimeCell& cell, const std::set<TimeNotation>& notations) {
+  const bool has_twenty_four_hours = notations.contains(TimeNotation::twenty_four_hour);
+  const auto minute_count = cell.time / 1min;
+  if (cell.notation == TimeNotation::twelve_or_twenty_four_hour && !has_twenty_four_hours) {
+    throw_invalid_input(
+        "{}:{:02} may be before or after noon, and no other time shows a 24-hour clock; add am or "
+        "pm",
+        minute_count / 60, minute_count % 60);
+  }
+  if (cell.notation != TimeNotation::fraction_or_twenty_four_hour) return;
+  const seconds fraction_time = to_time_of_day(static_cast<double>(minute_count) / 100);
+  if (notations.contains(TimeNotation::day_fraction) == has_twenty_four_hours) {
+    throw_invalid_input(
+        "'0.{0:02}' may be 00:{0:02} or, as a fraction of a day, {1}; write one of these",
+        minute_count, date::format("%R", fraction_time));
+  }
+  if (!has_twenty_four_hours) cell.time = fraction_time;
 }
 
 seconds parse_length_cell(std::string_view text) {

@@ -56,6 +56,39 @@ TEST(LineupCsvTest, FindsItsColumnsInOtherLayouts) {
     EXPECT_EQ(describe_csv(text), kExpectedSet) << text;
 }
 
+TEST(LineupCsvTest, ReadsATimeWithNoAmOrPmOnlyIfTheFileHasATwentyFourHourClock) {
+  for (const char* cells : {"9:30;11:00", "9:30;11pm", "9.30 - 11.00;", "930;", "9:30;noon"}) {
+    EXPECT_THAT(describe_rows(fmt::format("Main;A;23 Jul;{}", cells)),
+                HasSubstr("line 2: 9:30 may be before or after noon"))
+        << cells;
+  }
+  for (const char* cells : {"09:30;11:00", "9h30;11h00", "2027-07-23 9:30;11:00",
+                            "9:30;11:00\nTent;B;;13:00;14:00", "9:30am;11am"}) {
+    EXPECT_THAT(describe_rows(fmt::format("Main;A;23 Jul;{}", cells)),
+                HasSubstr("Main|A|2027-07-23 08:30|90;"))
+        << cells;
+  }
+}
+
+TEST(LineupCsvTest, ReadsADecimalAsTheOtherTimesAreWritten) {
+  EXPECT_EQ(describe_rows("Main;A;23 Jul;0.25;0.375"), "Main|A|2027-07-23 05:00|180;");
+  EXPECT_EQ(describe_rows("Main;A;23 Jul;23.25;0.25"), "Main|A|2027-07-23 22:25|60;");
+  EXPECT_THAT(describe_rows("Main;A;23 Jul;0.25;"),
+              HasSubstr("'0.25' may be 00:25 or, as a fraction of a day, 06:00"));
+}
+
+TEST(LineupCsvTest, KeepsStagesApartWhosePunctuationMatters) {
+  EXPECT_EQ(describe_rows("1.1;A;23 Jul;21:30;\n11;B;;21:30;\n11+;C;;21:30;\nStage 1-1;D;;22:30;"),
+            "1.1|A|2027-07-23 20:30|60;1.1|D|2027-07-23 21:30|60;11|B|2027-07-23 20:30|60;"
+            "11+|C|2027-07-23 20:30|60;");
+}
+
+TEST(LineupCsvTest, RefusesACommentThatMayBeASet) {
+  EXPECT_EQ(describe_rows("# Times of 2027\nMain;A;23 Jul;21:30;23:00"), kExpectedSet);
+  EXPECT_THAT(describe_rows("Main;A;23 Jul;21:30;23:00\n# 2;B;;21:30;23:00"),
+              HasSubstr("line 3: '# 2' may begin a comment or a set"));
+}
+
 TEST(LineupCsvTest, ContinuesAFestivalDayAfterMidnight) {
   EXPECT_EQ(describe_rows("Main;A;23 Jul;23:30;00:30\n;B;;01:00;\nMAIN STAGE;C;;26:00;"),
             "Main|A|2027-07-23 22:30|60;Main|B|2027-07-24 00:00|60;Main|C|2027-07-24 01:00|60;");
