@@ -44,3 +44,11 @@ Without offers every session is good, and the mean picture is at most 0.5% bette
 Three poles with a tablet's cut, an offer, a line-up, a screen and an officer's announcement were restarted as 4759d74b. They became ready, served the cut and the announcement, and answered `not_found` for a missing name. Upgraded again, they had the line-up.
 
 Offers are keyed by feed, not by replay, so that a pole keeps one picture for each stage and signer, and not one for each replay of the festival.
+
+## Gaps and clocks
+
+The desk fetched only a cut's first and last segments, so it could publish a gap. `cut` takes an inventory, which queries every pole, and a tap at the peak should not. The desk now fetches each
+segment's manifest, eight at a time: one packet for 2 s of video. It does not prove that the enhancement layers exist.
+
+A tablet whose clock was a year ahead kept its replays first for a year. Refusing such a request would also refuse a safety officer's announcement, and limiting the time to the credential's end would
+still be a week off. So a time outside the credential's validity is replaced by the pole's.

@@ -41,8 +41,9 @@ class CrewCall {
   /// The same for a document that replaces the one in force.
   void publish_document(ShowKind kind, const ndn::Name& subject, ByteSpan content,
                         const Json& result);
-  /// Returns the device's Unix time, since a pole's clock may be wrong.
-  SiteTime get_device_time() const { return request.at("time"); }
+  /// Returns the Unix time for a new record: the device's, since a pole's clock may be wrong,
+  /// unless that is outside the credential's validity. Then it is the pole's.
+  SiteTime choose_record_time() const;
 
   Node& node;
   PlayoutService& playout;

@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include <array>
+
 #include "content/encoding_margin.hpp"
 #include "content/naming.hpp"
 #include "control/base64.hpp"
@@ -16,6 +18,7 @@ namespace {
 constexpr Duration kCutPollInterval = 100ms;
 /// A range may end this far beyond the newest segment, and its cut waits this long for the camera.
 constexpr Duration kMaxCutLead = 10s;
+constexpr std::size_t kMaxConcurrentCheckCount = 8;
 
 void resolve_argument(CrewCall& call, const char* key,
                       std::function<void(const StreamPtr&)> on_stream) {
@@ -79,12 +82,12 @@ class CutOperation final : public Operation {
     if (source_->segment_count) {
       end_segment_ = std::min(end_segment_, *source_->segment_count);
       if (first_segment_ >= end_segment_) throw_beyond_end(*source_->segment_count);
-      return check_segment(first_segment_);
+      return check_segments();
     }
     operation_ = call_.node.get_consumer().find_live_edge(
         source_, kTuning.query_timeout,
         call_.continue_with<SegmentNumber>([this](SegmentNumber edge) {
-          if (edge + 1 >= end_segment_) return check_segment(first_segment_);
+          if (edge + 1 >= end_segment_) return check_segments();
           if (kSegmentDuration * (end_segment_ - edge - 1) > kMaxCutLead ||
               call_.node.get_environment().now() >= deadline_)
             throw_beyond_end(edge + 1);
@@ -93,10 +96,19 @@ class CutOperation final : public Operation {
   }
 
   /// A feed's estimated length, or a gap in its custody, can include segments that no node has.
-  void check_segment(SegmentNumber segment) {
-    operation_ = call_.node.get_consumer().fetch_segment(
-        {.stream = source_, .segment = segment, .layer_count = 1},
-        [this, segment](const Result<Segment>& result) {
+  void check_segments() {
+    next_segment_ = first_segment_;
+    for (OperationHandle& check : checks_) check_next_segment(check);
+  }
+
+  void check_next_segment(OperationHandle& check) {
+    if (next_segment_ == end_segment_) return;
+    const SegmentNumber segment = next_segment_++;
+    // The base layers of a long cut would take longer to fetch than a request may last.
+    const bool needs_base_layer = segment == first_segment_ || next_segment_ == end_segment_;
+    check = call_.node.get_consumer().fetch_segment(
+        {.stream = source_, .segment = segment, .layer_count = needs_base_layer ? 1U : 0U},
+        [this, segment, &check](const Result<Segment>& result) {
           call_.run_step([&] {
             if (!result) {
               throw Failure(result.error().code,
@@ -104,7 +116,7 @@ class CutOperation final : public Operation {
                                         kSegmentDuration * segment / 1s, source_->name.to_uri(),
                                         result.error().message));
             }
-            if (segment + 1 < end_segment_) return check_segment(end_segment_ - 1);
+            if (++checked_count_ < end_segment_ - first_segment_) return check_next_segment(check);
             call_.request_signature(create_draft()->packet,
                                     [this](const Buffer& record) { publish_cut(record); });
           });
@@ -112,6 +124,8 @@ class CutOperation final : public Operation {
   }
 
   void publish_cut(const Buffer& record) {
+    if (call_.node.get_producer() == nullptr)
+      throw Failure(ErrorCode::not_ready, "this pole is still checking its store");
     const StreamPtr cut = get_or_throw(verify_stream(record, call_.node.get_trust_store()));
     publication_ = get_or_throw(call_.node.get_producer()->publish_signed_cut(cut));
     wait_for_record(cut);
@@ -125,7 +139,7 @@ class CutOperation final : public Operation {
 
   StreamPtr create_draft() const {
     Node& node = call_.node;
-    const SiteTime time = call_.get_device_time();
+    const SiteTime time = call_.choose_record_time();
     const Duration end =
         source_->is_running_feed() || source_->duration == 0s
             ? kSegmentDuration * end_segment_
@@ -157,7 +171,10 @@ class CutOperation final : public Operation {
   StreamPtr source_;
   SegmentNumber first_segment_ = 0;
   SegmentNumber end_segment_ = 0;
+  SegmentNumber next_segment_ = 0;
+  SegmentNumber checked_count_ = 0;
   OperationHandle operation_;
+  std::array<OperationHandle, kMaxConcurrentCheckCount> checks_;
   std::unique_ptr<Publication> publication_;
 };
 

@@ -33,7 +33,7 @@ void send_announcement(CrewCall& call) {
     issue_times.push_back(announcement.issued_at);
   const Announcement announcement{
       static_cast<AnnouncementId>(call.node.get_environment().random.draw_bits()),
-      choose_issue_time(call.get_device_time(), issue_times), call.request.at("text"),
+      choose_issue_time(call.choose_record_time(), issue_times), call.request.at("text"),
       read_area(call)};
   call.publish_drafts({get_or_throw(sign_announcement(announcement, call.get_draft_identity()))},
                       {{"id", format_id(announcement.id)},

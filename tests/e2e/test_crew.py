@@ -191,6 +191,19 @@ def test_cut_last_includes_the_segment_that_is_being_captured(
     assert cut["cut"]["first_segment"] + cut["segment_count"] > previous_count + 1
 
 
+def test_a_clock_outside_the_credentials_validity_dates_no_replay(
+    crew_site: tuple[GatewaySite, Node]
+) -> None:
+    _, pole = crew_site
+    prefix = "/hartwell/replay/dated"
+    desk = Device(pole, "wrong-clock", "--replays", prefix)
+    for index, offset_s in enumerate((-365 * 86400, 365 * 86400)):
+        start_time = int(time.time())
+        cut = {"source": FEED, "name": f"{prefix}/{index}", "title": "", "start": 0, "end": 2}
+        replay = desk.call_pole("cut", None, time=start_time + offset_s, **cut)["result"]
+        assert start_time <= replay["published_at"] <= time.time()
+
+
 def test_a_credential_expires_with_site_time(site: Site) -> None:
     pole = site.add_pole()
     pole.enable_gateway(web_root=WEB_ROOT)

@@ -10,6 +10,8 @@ from typing import Any
 
 import pytest
 
+from browser import WEB_ROOT
+from crew_site import Device
 from disk_faults import erase_layers
 from mesh import Node, Site
 from programs import count_video_frames, wait_until
@@ -95,6 +97,14 @@ def test_export_lists_gaps_and_fills_them_later(recorded: RecordedSite, tmp_path
     result = pole.run_json(*arguments)
     assert (result["gaps"], result["duration"], count_video_frames(output)) == ([], 11, 330)
     assert list(tmp_path.iterdir()) == [output]
+
+
+def test_the_desk_refuses_a_range_with_a_gap(recorded: RecordedSite) -> None:
+    recorded.poles[0].enable_gateway(web_root=WEB_ROOT)
+    desk = Device(recorded.start_poles([4, 4, 0, 4, 4]), "desk", "--replays", "/hartwell/replay")
+    del recorded.poles[0].config["gateway"]
+    cut = {"source": FEED, "name": "/hartwell/replay/gap", "title": "", "start": 0, "end": 10}
+    assert "the video at 4 s of" in desk.get_error("cut", **cut)
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGKILL])
