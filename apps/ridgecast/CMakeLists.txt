@@ -1,6 +1,9 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(ridgecast ${sources})
 target_compile_definitions(ridgecast PRIVATE RIDGECAST_VERSION="${PROJECT_VERSION}")
+# ffmpeg_stubs.cpp leaves FFmpeg's libraries unneeded.
+set_source_files_properties(ffmpeg_stubs.cpp PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
+target_link_options(ridgecast PRIVATE LINKER:--as-needed)
 ridgecast_install_target(ridgecast)
 
 target_link_libraries(ridgecast PRIVATE ridgecast_daemon ridgecast_planner ridgecast_provision)

@@ -70,6 +70,12 @@ def test_a_pole_has_status_and_links_no_codec(prefix: Path, site: Site) -> None:
     assert "libstdc++" not in run_program("ldd", prefix / "bin/ridgecastd").stdout
 
 
+def test_a_command_that_needs_no_codec_does_not_load_ffmpeg(prefix: Path) -> None:
+    result = run_program("env", "LD_DEBUG=files", prefix / "bin/ridgecast", "ls", "--help")
+    assert "libcrypto" in result.stderr
+    assert "libav" not in result.stderr, "add the function to apps/ridgecast/ffmpeg_stubs.cpp"
+
+
 def test_library_reports_a_bad_configuration(example: Path) -> None:
     result = run_program(example, "none.toml", CLIP, expected_status=1)
     assert "error: none.toml" in result.stderr
