@@ -31,9 +31,10 @@ constexpr std::array<FileSignature, 2> kBitstreamSignatures{{
     {"h264", "\0\0\0\1\x67"sv, true},
     {"hevc", "\0\0\0\1\x40\1"sv, true},
 }};
-/// These demuxers search any data for packets, so another file need not follow their last one.
 constexpr std::array<std::string_view, 5> kResynchronizingFormats{"h264", "hevc", "mpeg",
                                                                   "mpegvideo", "nut"};
+/// Consecutive blocks of a search overlap by kProbeSize.
+constexpr int kBlockSize = 1 << 16;
 constexpr std::size_t kTransportPacketSize = 188;
 /// This many sync bytes at the distance of a packet are MPEG-TS.
 constexpr std::size_t kMinSyncByteCount = 10;
@@ -104,7 +105,6 @@ std::size_t find_recording(std::string_view text) {
 std::optional<std::int64_t> search_stream(
     AVIOContext& stream, std::int64_t offset,
     const std::function<std::size_t(std::string_view)>& find_index) {
-  constexpr int kBlockSize = 1 << 16;
   Bytes block(kBlockSize);
   for (; avio_seek(&stream, offset, SEEK_SET) >= 0; offset += kBlockSize - kProbeSize) {
     const int count = std::max(avio_read(&stream, block.data(), kBlockSize), 0);
@@ -202,7 +202,7 @@ std::optional<std::int64_t> find_appended_recording(const AVInputFormat& format,
   if (stream.seekable == 0) return std::nullopt;
   if (&format == av_find_input_format("mp4")) return find_file_after_movie(stream, end_offset);
   const std::string_view name = format.name;
-  if (std::ranges::count(kResynchronizingFormats, name) > 0) {
+  if (is_resynchronizing_format(name)) {
     const auto offset =
         search_stream(stream, 0, [&](std::string_view text) { return find_container(text, name); });
     // The positions of a parser's packets do not tell where the last one ends in the file.
@@ -218,6 +218,28 @@ std::optional<std::int64_t> find_appended_recording(const AVInputFormat& format,
     if (offset) return offset;
   }
   return search_stream(stream, end_offset, find_recording);
+}
+
+bool is_resynchronizing_format(std::string_view format_name) {
+  return std::ranges::count(kResynchronizingFormats, format_name) > 0;
+}
+
+void PipedContainerScanner::add_bytes(ByteSpan bytes, std::int64_t offset) {
+  if (recording_offset_) return;
+  if (offset != block_offset_ + std::ssize(block_)) block_.clear();
+  if (block_.empty()) block_offset_ = offset;
+  block_ += to_string_view(bytes);
+  if (block_.size() < kBlockSize) return;
+  recording_offset_ = find_appended_recording();
+  block_offset_ += std::ssize(block_) - kProbeSize;
+  block_.erase(0, block_.size() - kProbeSize);
+}
+
+std::optional<std::int64_t> PipedContainerScanner::find_appended_recording() const {
+  if (recording_offset_) return recording_offset_;
+  const std::size_t index = find_container(block_, format_name_);
+  if (index == std::string_view::npos) return std::nullopt;
+  return block_offset_ + static_cast<std::int64_t>(index);
 }
 
 }  // namespace ridgecast::media

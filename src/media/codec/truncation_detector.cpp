@@ -159,8 +159,13 @@ void TruncationDetector::inspect_header(AVFormatContext& context) {
 void TruncationDetector::record_format(AVFormatContext& context) {
   const std::string_view format = context.iformat->name;
   is_raw_bitstream_ = format == "h264" || format == "hevc";
-  if (input_.kind == InputKind::pipe && std::ranges::count(kFormatsWithUnreadTail, format) > 0)
+  if (input_.kind != InputKind::pipe) return;
+  if (is_resynchronizing_format(format)) {
+    pipe_recording_.emplace(context, std::bind_front(&PipedContainerScanner::add_bytes,
+                                                     &container_scanner_.emplace(format)));
+  } else if (std::ranges::count(kFormatsWithUnreadTail, format) > 0) {
     pipe_recording_.emplace(context);
+  }
 }
 
 LogListener TruncationDetector::watch_log() {
@@ -337,6 +342,9 @@ void TruncationDetector::check_end(AVFormatContext& context, const AVStream* vid
   if (is_last_packet_partial_ || has_partial_block_ || has_partial_raw_picture) {
     throw_invalid_input("{} is truncated inside a frame", name);
   }
+  if (const auto offset =
+          container_scanner_ ? container_scanner_->find_appended_recording() : std::nullopt)
+    throw_appended_recording(name, *offset);
   if (movie_scanner_) {
     check_piped_movie(*context.pb);
   } else if (pipe_recording_) {

@@ -65,6 +65,8 @@ class TruncationDetector {
   std::optional<RecordingStream> pipe_recording_;
   /// Present for an MP4 file in a pipe.
   std::optional<PipedMovieScanner> movie_scanner_;
+  /// Present for a resynchronizing format in a pipe.
+  std::optional<PipedContainerScanner> container_scanner_;
   /// Whether the format is a raw Annex B stream, and whether a packet has a long run of zeros.
   bool is_raw_bitstream_ = false;
   bool has_zero_run_ = false;

@@ -3,6 +3,7 @@
 
 --control publishes each first file alone, which must not be refused.
 """
+import subprocess
 from pathlib import Path
 
 from harness.case import run_case
@@ -30,6 +31,8 @@ FORMAT_PAIRS = {
     "nut": "mkv",
     "ogv": "avi",
 }
+# Their demuxers read on through any data.
+RESYNCHRONIZING_FORMATS = ("h264", "mpg", "nut")
 
 
 def create_content(extension, first_frame_number):
@@ -48,6 +51,13 @@ def detect_fault(checkout, is_control):
             publish = site.run_cli("camera", "publish", f"/h/{first}", f"input.{first}")
             if publish.returncode != (0 if is_control else 2):
                 faults.append(f"{first} and {second} give status {publish.returncode}")
+            if first not in RESYNCHRONIZING_FORMATS:
+                continue
+            source = site.spawn_process(["cat", f"input.{first}"], stdout=subprocess.PIPE)
+            name = f"/h/piped/{first}"
+            publish = site.run_cli("camera", "publish", name, "-", stdin=source.stdout)
+            if publish.returncode != (0 if is_control else 2):
+                faults.append(f"piped {first} and {second} give status {publish.returncode}")
         return faults
 
 
