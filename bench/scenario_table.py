@@ -10,6 +10,7 @@ import math
 import sys
 from dataclasses import dataclass, replace
 from pathlib import Path
+from typing import Any
 
 from comparison import (
     TARGET_GOOD_RATIO,
@@ -91,13 +92,17 @@ def list_rows(options: argparse.Namespace) -> list[Row]:
 
 def list_values(summaries: list[Summary], key: str) -> list[float]:
     group, _, member = key.partition(".")
-    values = [summary[group][member] if member else summary[group] for summary in summaries]
+    values = [summary[group] for summary in summaries]
+    if member:
+        values = [value and value[member] for value in values]
     return [value for value in values if value is not None]
 
 
-def format_metric_cells(summaries: list[Summary]) -> list[str]:
+def format_metric_cells(
+    summaries: list[Summary], columns: list[tuple[str, Any, str]] = METRIC_COLUMNS
+) -> list[str]:
     cells = []
-    for key, select_worst, number_format in METRIC_COLUMNS:
+    for key, select_worst, number_format in columns:
         values = list_values(summaries, key)
         cells.append(format(select_worst(values), number_format) if values else "-")
     is_valid = all(summary["valid"] for summary in summaries)
