@@ -1,6 +1,6 @@
 # What limits `export` over the mesh
 
-`export --copy` across 10 hops ran at 4.4 MB/s, and the aim was 14. The suspected cause was that it fetches 4 segments at a time. **That is only a small part, and nothing was changed.**
+`export --copy` across 10 hops ran at 4.4 MB/s, and the aim was 14. The suspected cause was that it fetches 4 segments at a time. **That is only a small part: one path cannot carry it, and [four origins at once](#several-origins-at-once) do.**
 
 **Method.** `ridgecast emulate` on 3 cores: an idle chain of 13 poles 70 m apart, with the default backbone (400 Mbit/s, 5 to 40% loss), `relays.cache_mb = 32`, and four clips of 77 MB in custody on poles 0 to 2.
 The clips were exported in turn, so that no cache had the next one. The window came from an environment variable, and the sizes alternated. *Busy* is the busy share of the channel at the path's middle pole.
@@ -28,3 +28,20 @@ The clips were exported in turn, so that no cache had the next one. The window c
 at once. Its effect on viewers was not measured. It is worth doing after the transfer share, as a window that grows only while fetches take under 2 s.
 
 **A wrong measurement.** With the default cache of 256 MiB, the first sweep gave 34 and 122 MB/s for clips that poles on the path had cached.
+
+## Several origins at once
+
+**The limit.** A sender moves about 41 MB for each second of airtime on these links. Each hop of a chain shares its channel with two others, so one path has at most 41 × 0.8 / 3 = 11 MB/s before retries.
+Paths from different directions share only the channel of the exporting pole, which hears the last two hops of each: 41 × 0.8 / 2 = 16 MB/s, and a little more where two opposite second hops overlap in time.
+
+**Method.** `ridgecast emulate` on 2 shared cores: an idle cross with four arms of five poles 70 m apart, `relays.cache_mb = 8`, a clip of 37 MB in custody on the last three poles of each arm, and one `get --raw` for each clip at the centre.
+
+| clips at once | MB/s in each run |
+| --- | --- |
+| 1 | 7.8, 7.9 |
+| 2, from opposite arms | 11.3, 14.8 |
+| 4 | 16.0, 16.4, 16.7 |
+
+So `export --all --copy` runs four origins at once. The three custodians of one stream stand together, and fetching from all of them would gain nothing. A single name, and an archive from a corner of the site, stay at one path's rate.
+
+Repair on slow cards does not share this cause. Its limit is [the card](custody-by-ranges.md#repair), to which SQLite writes each byte twice.

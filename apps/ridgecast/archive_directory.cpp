@@ -36,6 +36,23 @@ Json read_complete_description(const std::filesystem::path& video_path) {
   return description.is_object() && description.value("is_complete", false) ? description : Json();
 }
 
+SegmentNumber get_end_segment(const Json& description) {
+  const SegmentNumber first = description.at("first_segment");
+  const SegmentNumber count = description.at("segment_count");
+  // Without `end_segment`, the file has no expired gaps.
+  return description.value("end_segment", first + count);
+}
+
+/// Returns the segments of a complete file. It includes expired gaps, which its spool lacks too.
+media::OutputContents list_described_contents(const Json& description) {
+  const auto id = description.at("streams").at(0).at("id").get<StreamId>();
+  const SegmentNumber end = get_end_segment(description);
+  media::OutputContents contents;
+  for (SegmentNumber number = description.at("first_segment"); number < end; ++number)
+    contents[{id, number}] = description.at("layer_count");
+  return contents;
+}
+
 int lock_archive(const std::filesystem::path& directory) {
   if (exists(directory) && !is_directory(directory)) {
     throw_invalid_input("with --all, {} must be a directory", directory.string());
@@ -50,7 +67,6 @@ ArchiveDirectory::ArchiveDirectory(const DownloadOptions& options,
                                    std::optional<std::string> expiry_error)
     : options_(options),
       expiry_error_(std::move(expiry_error)),
-      downloader_(options.make_download_settings()),
       lock_descriptor_(lock_archive(options.video_path)) {
   for (const auto& entry : std::filesystem::directory_iterator(options.video_path)) {
     // macOS adds a regular file "._NAME" beside each spool on a FAT disk.
@@ -78,9 +94,8 @@ void ArchiveDirectory::load_description(const std::filesystem::path& video_path)
   complete_files_[{description.at("streams").at(0).at("id").get<StreamId>(),
                    description.at("first_segment")}] = description;
   // A crash came before the removal of the spool, or a power loss undid it.
-  if (std::filesystem::exists(video_path.string() + ".partial")) {
-    media::DownloadSpool(video_path).remove_contents();
-  }
+  if (std::filesystem::exists(video_path.string() + ".partial"))
+    media::DownloadSpool(video_path).remove_if_saved(list_described_contents(description));
 }
 
 std::filesystem::path ArchiveDirectory::get_video_path(const Stream& stream,
@@ -98,9 +113,7 @@ std::vector<ArchiveDirectory::Part> ArchiveDirectory::list_parts(
     const auto& [key, description] = *file;
     add_missing_parts(selection, saved_end, key.segment, parts);
     parts.push_back({selection, &description});
-    // Without `end_segment`, the file has no expired gaps.
-    const SegmentNumber count = description.at("segment_count");
-    saved_end = std::max(saved_end, description.value("end_segment", key.segment + count));
+    saved_end = std::max(saved_end, get_end_segment(description));
   }
   add_missing_parts(selection, saved_end, kAnySegment, parts);
   return parts;
@@ -159,7 +172,7 @@ void ArchiveDirectory::add_spooled_part(const StreamPtr& stream, SegmentNumber f
            : media::Selection{stream, {first, count, kSegmentDuration * count}}});
 }
 
-Json ArchiveDirectory::save_part(const Part& part) {
+Json ArchiveDirectory::save_part(const Part& part, media::Downloader& downloader) const {
   if (part.description) return *part.description;
   const media::Selection& selection = part.selection;
   DownloadOptions options = options_;
@@ -186,11 +199,11 @@ Json ArchiveDirectory::save_part(const Part& part) {
                          FileAccess::world_readable);
   };
   const media::DownloadReport report =
-      write_selections({.parts = {selection}, .coverage_error = expiry_error_}, options,
-                       downloader_, write_description);
+      write_selections({.parts = {selection}, .coverage_error = expiry_error_}, options, downloader,
+                       write_description);
   // A `coverage_error` keeps the spool even if the file has no gap.
   if (expiry_error_ && description.at("is_complete") == true)
-    media::DownloadSpool(options.video_path).remove_contents();
+    media::DownloadSpool(options.video_path).remove_if_saved(report.get_contents());
   fmt::print(stderr, "{}\n", report.format_text(options.video_path));
   return description;
 }

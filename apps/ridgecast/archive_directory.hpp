@@ -24,8 +24,9 @@ class ArchiveDirectory {
 
   /// Returns the complete files of a version, and the files to write for the rest of `selection`.
   std::vector<Part> list_parts(const media::Selection& selection) const;
-  /// Writes the file of `part` unless it is complete, and returns its description.
-  nlohmann::json save_part(const Part& part);
+  /// Writes the file of `part` unless it is complete, and returns its description. Different
+  /// threads may save different parts.
+  nlohmann::json save_part(const Part& part, media::Downloader& downloader) const;
   /// Returns the files that had a FILE.partial when the run began, each with its first segment.
   /// They are those under `prefix`, as far as a file name can tell.
   std::map<std::filesystem::path, SegmentNumber> list_unfinished_files(
@@ -48,7 +49,6 @@ class ArchiveDirectory {
 
   const DownloadOptions& options_;
   std::optional<std::string> expiry_error_;
-  media::Downloader downloader_;
   int lock_descriptor_;
   /// The descriptions, by stream and first segment.
   std::map<SegmentKey, nlohmann::json> complete_files_;

@@ -39,6 +39,23 @@ media::NameSelection resume_selection(media::NameSelection selection,
   return selection;
 }
 
+void release_spool(const media::DownloadSpool& spool, const media::NameSelection& selection,
+                   const media::DownloadReport& report, const std::filesystem::path& video_path) {
+  for (const auto& [id, name] : selection.withdrawn_versions) spool.remove_stream(id);
+  const std::size_t unsaved_count = spool.remove_if_saved(report.get_contents());
+  if (unsaved_count == 0) return;
+  spool.sync_segments();
+  fmt::print(stderr,
+             "warning: {}.partial is kept, because {} of its segments are absent from the file or "
+             "have more layers; {}\n",
+             video_path.string(), unsaved_count,
+             selection.unknown_streams.empty()
+                 ? "delete that directory if they are not needed"
+                 : fmt::format("it has {} versions that this node does not know, which the same "
+                               "command on a pole may save",
+                               selection.unknown_streams.size()));
+}
+
 }  // namespace
 
 void DownloadOptions::add_download_options(CLI::App& command) {
@@ -123,13 +140,7 @@ media::DownloadReport write_selections(
   };
   for (const auto& output : outputs) output->commit_output(before_rename);
   if (on_committed) on_committed(report);
-  if (spool && is_final) spool->remove_contents(resumed.unknown_streams);
-  if (!resumed.unknown_streams.empty()) {
-    fmt::print(stderr,
-               "warning: {}.partial keeps the segments of {} versions that this node does not "
-               "know; the same command on a pole may save them\n",
-               options.video_path.string(), resumed.unknown_streams.size());
-  }
+  if (spool && is_final) release_spool(*spool, resumed, report, options.video_path);
   return report;
 }
 

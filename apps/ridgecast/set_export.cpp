@@ -53,22 +53,46 @@ class SetSelector {
   SetSelector(control::Client& client, ndn::Name feed, std::optional<std::string> coverage_error)
       : client_(client), feed_(std::move(feed)), coverage_error_(std::move(coverage_error)) {}
 
-  /// The result has no parts if no recording is available.
-  media::NameSelection select_set(const LineupSet& set) {
-    const std::vector<StreamPtr> versions = media::list_feed_versions(client_, feed_);
-    media::NameSelection selection;
+  /// Includes what has expired since an earlier attempt to write `path` fetched it. The result has
+  /// no parts if no recording is available.
+  media::NameSelection select_set(const LineupSet& set, const std::filesystem::path& path) {
+    const std::vector<StreamPtr> served_versions = media::list_feed_versions(client_, feed_);
+    media::NameSelection whole_feed{.whole_feed_name = feed_};
+    for (const StreamPtr& stream : served_versions) whole_feed.parts.push_back({stream});
+    std::set<SegmentKey> spooled_keys;
+    if (std::filesystem::is_directory(path.string() + ".partial")) {
+      const media::DownloadSpool spool(path);
+      media::add_expired_versions(client_, spool, whole_feed);
+      spooled_keys = spool.list_segments();
+    }
+    std::vector<StreamPtr> versions;
+    std::map<StreamId, media::Selection> whole_versions;
+    for (const media::Selection& version : whole_feed.parts) {
+      versions.push_back(version.stream);
+      whole_versions[version.stream->id] = version;
+    }
+
+    media::NameSelection selection{.withdrawn_versions = whole_feed.withdrawn_versions,
+                                   .unknown_streams = whole_feed.unknown_streams};
     for (const SetRecording& recording : locate_set(set, versions)) {
+      const StreamId id = recording.stream->id;
       const SegmentNumber first = recording.start / kSegmentDuration;
       const SegmentNumber end = (recording.end + kSegmentDuration - 1us) / kSegmentDuration;
-      media::Selection part = select_version(recording.stream, end);
+      const bool is_served = std::ranges::count(served_versions, recording.stream) > 0;
+      media::Selection part =
+          is_served ? select_version(recording.stream, end) : whole_versions.at(id);
       // A feed that is behind this host's clock has yet to publish the end of the set.
-      part.is_end_unknown |= recording.stream == versions.back() && part.stream->is_running_feed();
+      part.is_end_unknown |=
+          is_served && recording.stream == served_versions.back() && part.stream->is_running_feed();
       part.is_end_unknown &= end > part.segments.get_end();
-      part.expired_count =
-          std::min(part.segments.first, end) - std::min(part.segments.first, first);
+      const SegmentNumber expired_end = std::min(part.segments.first, end);
+      part.expired_count = expired_end - std::min(expired_end, first);
       part.requested_end = std::min(part.requested_end, end);
       part.segments = part.segments.select_subrange(first, end);
-      if (part.segments.count > 0 || part.is_end_unknown)
+      if (part.expired_count > 0) part.segments.first = expired_end;
+      const bool is_spooled =
+          spooled_keys.lower_bound({id, first}) != spooled_keys.lower_bound({id, end});
+      if (part.segments.count > 0 || part.is_end_unknown || is_spooled)
         selection.parts.push_back(std::move(part));
     }
     if (get_unrecorded_time(set, selection) > kRecordingTolerance) {
@@ -131,7 +155,7 @@ void export_sets(const DownloadOptions& options) {
       if (!feed || !prefix.is_prefix_of(*feed) || set.end + kRecordingTolerance > read_wall_clock())
         continue;
       try {
-        const media::NameSelection selection = selector.select_set(set);
+        const media::NameSelection selection = selector.select_set(set, path);
         if (exists(path) && !std::filesystem::exists(path.string() + ".partial") &&
             options.replacement != media::Replacement::any_file) {
           check_finished_file(path, selection);
@@ -144,7 +168,10 @@ void export_sets(const DownloadOptions& options) {
         create_directories(options.video_path);
         const media::DownloadReport report = write_selections(selection, file_options, downloader);
         fmt::print(stderr, "{}\n", report.format_text(path));
-        const Duration unrecorded_time = get_unrecorded_time(set, selection);
+        // The file may also have expired segments, from its spool.
+        const Duration unrecorded_time = std::min<Duration>(
+            get_unrecorded_time(set, selection),
+            set.end - set.start - kSegmentDuration * std::ssize(report.get_contents()));
         if (unrecorded_time > kRecordingTolerance)
           fmt::print(stderr, "warning: no recording covers {} s of that set\n",
                      unrecorded_time / 1s);

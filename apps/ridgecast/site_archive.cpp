@@ -1,5 +1,6 @@
 #include "site_archive.hpp"
 
+#include <mutex>
 #include <thread>
 
 #include "archive_directory.hpp"
@@ -11,6 +12,8 @@ namespace ridgecast::cli {
 namespace {
 
 constexpr std::size_t kCatalogPageSize = 500;
+/// See journal/export-speed.md.
+constexpr std::size_t kMaxConcurrentOriginCount = 4;
 
 /// Returns the latest version of each name.
 std::map<ndn::Name, StreamPtr> list_names(control::Client& client, const ndn::Name& prefix) {
@@ -126,6 +129,82 @@ std::optional<media::Selection> select_expired_spool(control::Client& client,
   return std::nullopt;
 }
 
+/// The files of one version.
+struct VersionJob {
+  StreamPtr stream;
+  /// If present, the job writes only this unfinished file.
+  std::optional<media::Selection> expired_spool;
+  std::vector<Json> files;
+  std::vector<media::SkippedVersion> failures;
+};
+
+void run_job(VersionJob& job, const ArchiveDirectory& archive, control::Client& client,
+             media::Downloader& downloader) {
+  const auto run_step = [&](const std::function<void()>& step) {
+    try {
+      step();
+    } catch (const Failure& failure) {
+      if (failure.get_code() == ErrorCode::storage_failure) throw;
+      job.failures.push_back({job.stream->versioned_name, failure.what()});
+      print_skipped_version(job.failures.back());
+    }
+  };
+  std::vector<ArchiveDirectory::Part> parts;
+  if (job.expired_spool) {
+    parts.push_back({*job.expired_spool});
+  } else {
+    run_step([&] { parts = archive.list_parts(media::select_version(client, job.stream)); });
+  }
+  for (const auto& part : parts)
+    run_step([&] { job.files.push_back(archive.save_part(part, downloader)); });
+}
+
+/// Runs the jobs of each origin in turn, and several origins at once: their custodians lie in
+/// different directions, whose paths share only the last channel. Re-encoding is slower than one
+/// path, so it takes one origin at a time. The first exception stops all jobs.
+void run_jobs(std::vector<VersionJob>& jobs, const ArchiveDirectory& archive,
+              const DownloadOptions& options) {
+  std::map<NodeId, std::vector<VersionJob*>> jobs_by_origin;
+  for (VersionJob& job : jobs) jobs_by_origin[job.stream->origin].push_back(&job);
+  auto next_origin = jobs_by_origin.begin();
+  std::mutex mutex;
+  std::exception_ptr first_error;
+  const auto take_origin_jobs = [&] {
+    const std::lock_guard lock(mutex);
+    return next_origin == jobs_by_origin.end() ? std::vector<VersionJob*>()
+                                               : (next_origin++)->second;
+  };
+  const auto has_failed = [&] {
+    const std::lock_guard lock(mutex);
+    return first_error != nullptr;
+  };
+  media::DownloadSettings settings = options.make_download_settings();
+  settings.is_stop_requested = [&, has_signal = settings.is_stop_requested] {
+    return has_signal() || has_failed();
+  };
+  const auto run_worker = [&] {
+    try {
+      control::Client client(options.socket_path);
+      media::Downloader downloader(settings);
+      for (auto taken = take_origin_jobs(); !taken.empty(); taken = take_origin_jobs()) {
+        for (VersionJob* job : taken) {
+          if (!has_failed()) run_job(*job, archive, client, downloader);
+        }
+      }
+    } catch (...) {
+      const std::lock_guard lock(mutex);
+      if (!first_error) first_error = std::current_exception();
+    }
+  };
+  const std::size_t worker_count =
+      std::min(jobs_by_origin.size(),
+               options.encoding == media::VideoEncoding::stored ? kMaxConcurrentOriginCount : 1);
+  std::vector<std::jthread> workers(worker_count);
+  for (std::jthread& worker : workers) worker = std::jthread(run_worker);
+  workers.clear();
+  if (first_error) std::rethrow_exception(first_error);
+}
+
 struct ArchiveResult {
   Json json;
   std::string text;
@@ -163,25 +242,18 @@ ArchiveResult run_archive_pass(const DownloadOptions& options) {
                      video_path.string())});
   }
   check_has_video();
-  Json files = Json::array();
   std::vector<media::SkippedVersion> failures = plan.skipped_versions;
   std::ranges::for_each(failures, print_skipped_version);
-  const auto run_step = [&](const Stream& stream, const std::function<void()>& step) {
-    try {
-      step();
-    } catch (const Failure& failure) {
-      if (failure.get_code() == ErrorCode::storage_failure) throw;
-      failures.push_back({stream.versioned_name, failure.what()});
-      print_skipped_version(failures.back());
-    }
-  };
+  std::vector<VersionJob> jobs;
+  jobs.reserve(expired_spools.size() + plan.streams.size());
   for (const media::Selection& selection : expired_spools)
-    run_step(*selection.stream, [&] { files.push_back(archive.save_part({selection})); });
-  for (const StreamPtr& stream : plan.streams) {
-    std::vector<ArchiveDirectory::Part> parts;
-    run_step(*stream, [&] { parts = archive.list_parts(media::select_version(client, stream)); });
-    for (const auto& part : parts)
-      run_step(*stream, [&] { files.push_back(archive.save_part(part)); });
+    jobs.push_back({selection.stream, selection});
+  for (const StreamPtr& stream : plan.streams) jobs.push_back({stream});
+  run_jobs(jobs, archive, options);
+  Json files = Json::array();
+  for (const VersionJob& job : jobs) {
+    std::ranges::copy(job.files, std::back_inserter(files));
+    std::ranges::copy(job.failures, std::back_inserter(failures));
   }
   archive.sync_files();
   const auto incomplete_count = std::count_if(

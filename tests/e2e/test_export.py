@@ -245,3 +245,33 @@ def test_export_follow_adds_new_video_until_interrupted(site: Site) -> None:
         "--all"
         in pole.run_command("export", CLIP, "--follow", "-o", archive, expected_status=2).stderr
     )
+
+
+def test_export_all_fetches_other_origins_while_one_is_unavailable(site: Site) -> None:
+    first, *poles = site.add_chain()
+    others = [site.add_publisher() for _ in range(2)]
+    for publisher in others:
+        site.link_nodes(publisher, poles[0])
+    site.start()
+    video = create_pattern(site.directory / "input.mp4", size="64x64", duration=4)
+    streams = [
+        publisher.run_json("publish", f"/hartwell/clip{index}", video)["stream"]
+        for index, publisher in enumerate([first, *others])
+    ]
+    site.stop()
+    site.nodes[:] = poles
+    # An export that takes one stream at a time starts with one of these, and waits for it.
+    lost_streams = [streams[0], min(streams, key=lambda stream: str(stream["origin"]))]
+    for pole in poles:
+        for stream in lost_streams:
+            erase_layers(pole, stream["id"], 0)
+    site.start()
+    archive = site.directory / "archive"
+    arguments = ["export", "--all", "--copy", "-o", archive, "--timeout"]
+    command = poles[0].start_command(*arguments, "10m")
+    wait_until(lambda: any(archive.glob("*.mkv.json")), "the file of another origin")
+    command.kill()
+    command.wait()
+
+    files = poles[0].run_json(*arguments, 2, expected_status=3)["files"]
+    assert [file["is_complete"] for file in files] == [item not in lost_streams for item in streams]

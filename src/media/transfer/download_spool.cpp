@@ -179,20 +179,28 @@ std::optional<OutputContents> DownloadSpool::migrate_timestamp_record(unsigned l
   return contents;
 }
 
-void DownloadSpool::remove_contents(const std::set<StreamId>& kept_streams) const {
-  std::set<std::filesystem::path> kept_paths;
+void DownloadSpool::remove_stream(StreamId id) const {
   for (const SegmentKey key : list_segments()) {
-    if (kept_streams.contains(key.stream))
-      kept_paths.insert({get_segment_path(key), get_stream_path(key.stream)});
+    if (key.stream == id) remove(get_segment_path(key));
   }
+  remove(get_stream_path(id));
+}
+
+std::size_t DownloadSpool::remove_if_saved(const OutputContents& contents) const {
+  const std::size_t unsaved_count = std::ranges::count_if(list_segments(), [&](SegmentKey key) {
+    const auto saved = contents.find(key);
+    return saved == contents.end() ||
+           (saved->second < kMaxLayerCount && load_segment(key).size() > saved->second);
+  });
+  if (unsaved_count > 0) return unsaved_count;
   for (const auto& entry : std::filesystem::directory_iterator(directory_)) {
-    if (kept_paths.contains(entry.path())) continue;
     const std::string name = entry.path().filename();
     if (name.starts_with(kOutputRecordName) || name.find(kSegmentExtension) != std::string::npos ||
         name.find(kStreamExtension) != std::string::npos) {
       remove(entry);
     }
   }
+  return 0;
 }
 
 }  // namespace ridgecast::media

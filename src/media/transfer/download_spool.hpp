@@ -41,8 +41,12 @@ class DownloadSpool {
   /// Returns the contents of the existing output, or nothing unless it is a recorded file. Where
   /// the record is unclear about a segment, it is taken to have `layer_count` layers.
   std::optional<OutputContents> find_output_contents(unsigned layer_count) const;
-  /// Removes all but the segments and descriptions of `kept_streams`.
-  void remove_contents(const std::set<StreamId>& kept_streams = {}) const;
+  /// Removes the segments and the description of the stream `id`, which has been withdrawn.
+  void remove_stream(StreamId id) const;
+  /// Empties the spool if the output's `contents` include all its segments and layers. Otherwise it
+  /// removes nothing, because a later file with the rest needs the saved segments too, and returns
+  /// the number of segments that `contents` lacks or has with fewer layers.
+  std::size_t remove_if_saved(const OutputContents& contents) const;
 
  private:
   std::filesystem::path get_segment_path(SegmentKey key) const;

@@ -142,7 +142,8 @@ void add_expired_versions(control::Client& client, const DownloadSpool& spool,
   for (const VersionHistory& version : history.versions) {
     const StreamId id = compute_stream_id(name, version.version);
     cutoff_segments[id] = version.cutoff_segment;
-    if (version.kind == StreamKind::live && spooled_counts.contains(id) && !streams.contains(id))
+    if (version.kind == StreamKind::live && spooled_counts.contains(id) && !streams.contains(id) &&
+        !parts.empty())
       streams[id] = describe_spooled_version(spool, *parts.back().stream, version);
   }
   for (const auto& [id, spooled_count] : spooled_counts) {
