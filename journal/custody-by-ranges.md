@@ -102,8 +102,3 @@ On an idle grid of 14 by 14 poles 50 m apart, three cameras' 195 segments all go
 hops, against 51 ms for its first three copies. An hour after a long peak was not simulated. Fetches paused twice on that idle site, for a reason that was not traced.
 
 `bench/custody/power_loss.py` dropped the unsynced writes of the new custodian and then of all poles during a repair, and of the distant pole and then of the custodians during a distant copy. Each of the four copies then served all 400 segments alone, intact.
-
-## Not done
-
-- **A start within 1 s with a full store.** The directory is in the same database as the video, and a pole must not serve before it has its withdrawals. Reading them before the index is checked needs a separate copy of the directory.
-- **`export` at 14 MB/s.** All custodians of a stream lie in one direction, and [one path carries 10 MB/s](export-speed.md). `export --all` would have to fetch several origins at once.

@@ -13,19 +13,22 @@
 namespace ridgecast {
 namespace {
 
-/// Each clip takes 3.2 MB on the disk.
-constexpr SegmentNumber kSegmentsPerClip = 4;
+struct ClipShape {
+  SegmentNumber segment_count = 4;
+  /// With 1, each segment takes 0.8 MB on the disk. The size of the index does not depend on it.
+  unsigned size_divisor = 1;
+};
 
 class StoreFiller {
  public:
-  StoreFiller(const DaemonConfig& config, Identity publisher)
-      : daemon_(loop_, config), publisher_(std::move(publisher)) {}
+  StoreFiller(const DaemonConfig& config, Identity publisher, ClipShape shape)
+      : daemon_(loop_, config), publisher_(std::move(publisher)), shape_(shape) {}
 
   void add_clip(unsigned number) {
     bool is_durable = false;
     loop_.call_node([&] {
       const StreamPtr stream = publish_clip_record(number);
-      for (SegmentNumber segment = 0; segment < kSegmentsPerClip; ++segment) {
+      for (SegmentNumber segment = 0; segment < shape_.segment_count; ++segment) {
         add_segment(*stream, segment);
       }
       ledger_.commit_changes([&](const Result<>& result) {
@@ -44,7 +47,7 @@ class StoreFiller {
                                                  .title = fmt::format("Replay number {}", number),
                                                  .origin = publisher_.get_id(),
                                                  .layer_kbps = {300, 450, 750, 1500},
-                                                 .segment_count = kSegmentsPerClip},
+                                                 .segment_count = shape_.segment_count},
                                                 publisher_));
     get_or_throw(context_.directory.publish_record(stream->packet, stream->publisher->packet));
     return stream;
@@ -54,7 +57,7 @@ class StoreFiller {
     std::vector<Bytes> payloads;
     payloads.reserve(kMaxLayerCount);
     for (const std::uint32_t kbps : stream.layer_kbps) {
-      payloads.emplace_back(kbps * (kSegmentDuration / 1ms) / 8);
+      payloads.emplace_back(kbps * (kSegmentDuration / 1ms) / 8 / shape_.size_divisor);
     }
     const SegmentKey key{stream.id, number};
     ledger_.add_obligation(key, key) = {
@@ -67,6 +70,7 @@ class StoreFiller {
   EventLoop loop_;
   Daemon daemon_;
   Identity publisher_;
+  ClipShape shape_;
   Node& node_ = daemon_.get_node();
   SegmentStore store_{node_.get_environment(), node_.get_config().custody_bytes};
   CustodyContext context_{node_.get_environment(),      *node_.get_config().identity,
@@ -85,14 +89,18 @@ int main(int argument_count, char** arguments) {
   std::string config_path;
   std::string key_path;
   unsigned clip_count = 0;
+  ridgecast::ClipShape shape;
   CLI::App app("Fill a pole's store with the clips <publisher's prefix>/0, /1, ...");
   app.add_option("CONFIG", config_path, "The pole's ridgecastd.toml")->required();
   app.add_option("KEY", key_path, "The publisher's key")->required();
   app.add_option("COUNT", clip_count, "Number of clips")->required();
+  app.add_option("--segments", shape.segment_count, "Number of segments in each clip");
+  app.add_option("--size-divisor", shape.size_divisor, "Divides the size of each layer")
+      ->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argument_count, arguments);
 
   ridgecast::StoreFiller filler(ridgecast::load_config(config_path),
-                                ridgecast::load_identity(key_path));
+                                ridgecast::load_identity(key_path), shape);
   for (unsigned number = 0; number < clip_count; ++number) {
     filler.add_clip(number);
     if (number % 500 == 0) fmt::print(stderr, "stored {} of {} clips\n", number, clip_count);

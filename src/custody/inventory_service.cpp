@@ -319,7 +319,7 @@ class BackboneInventoryService final : public InventoryServiceBase {
     const auto query = decode_inventory_query(body);
     if (!query) return deliver_page(source, body);
     learn_ended_playlists(source, *query);
-    if (context.has_fallback_store) return;
+    if (context.has_fallback_store || !context.store.is_loaded()) return;
     if (query->first.stream == kNoInventoryStream && source != context.identity->get_id())
       coverage_checker_.charge_budget(query->nonce);
     InventoryPage page{add_ended_playlists(*query), roster_.count_poles(),

@@ -47,7 +47,7 @@ Storage::Value get_part(const Segment& segment, unsigned part) {
 }  // namespace
 
 SegmentStore::SegmentStore(Environment& environment, std::uint64_t capacity_bytes,
-                           std::uint64_t max_unpinned_bytes)
+                           std::uint64_t max_unpinned_bytes, Loading loading)
     : environment_(environment),
       capacity_bytes_(capacity_bytes),
       max_unpinned_bytes_(max_unpinned_bytes),
@@ -56,8 +56,13 @@ SegmentStore::SegmentStore(Environment& environment, std::uint64_t capacity_byte
       erasure_timer_(environment.scheduler, [this] {
         erase_absent_parts(std::exchange(unerased_keys_, {}), /*should_overwrite=*/true);
       }) {
+  if (loading == Loading::immediate) load_entries();
+}
+
+void SegmentStore::load_entries() {
   load_index();
   reconcile_index();
+  is_loaded_ = true;
 }
 
 void SegmentStore::load_index() {

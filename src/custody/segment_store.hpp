@@ -11,14 +11,21 @@ namespace ridgecast {
 
 /// The segments on a node's disk. A pinned segment is never erased, and a retained one only when
 /// its space is needed. Of the others, the longest unpinned goes first.
-/// Construction reads only a small index.
 class SegmentStore final : public SegmentArchive {
  public:
   /// About 45 minutes of a live feed.
   static constexpr std::uint64_t kMaxUnpinnedBytes = std::uint64_t{1} << 30;
 
+  enum class Loading : std::uint8_t { immediate, deferred };
+
+  /// With Loading::deferred, the store looks empty, and must get no segment, until load_entries().
   SegmentStore(Environment& environment, std::uint64_t capacity_bytes,
-               std::uint64_t max_unpinned_bytes = kMaxUnpinnedBytes);
+               std::uint64_t max_unpinned_bytes = kMaxUnpinnedBytes,
+               Loading loading = Loading::immediate);
+
+  /// Reads the index and the keys of the parts, but no video.
+  void load_entries();
+  bool is_loaded() const { return is_loaded_; }
 
   unsigned get_layer_count(SegmentKey key) const override;
   std::optional<SegmentNumber> find_last_segment(StreamId stream) const override;
@@ -130,6 +137,7 @@ class SegmentStore final : public SegmentArchive {
   Environment& environment_;
   std::uint64_t capacity_bytes_;
   std::uint64_t max_unpinned_bytes_;
+  bool is_loaded_ = false;
   std::uint64_t pinned_bytes_ = 0;
   EvictionQueue retained_;
   EvictionQueue unpinned_;

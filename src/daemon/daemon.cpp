@@ -26,13 +26,21 @@ class LoggingObserver final : public NodeObserver {
   }
 };
 
+/// Returns the keys whose number grows with the stored video and releases. Only a pole has work
+/// that needs none of them.
+static DeferredCheck get_deferred_check(NodeRole role) {
+  if (role != NodeRole::relay) return {};
+  return {{"custody/", "fleet-block/", "handover/", "holders/", "segment-index/", "segment/",
+           "surplus/"}};
+}
+
 /// The members are in order of dependency, so the services end before the node, and the node
 /// before its devices and disk.
 struct Daemon::Parts {
   Parts(EventLoop& loop, const DaemonConfig& config, const DaemonOverrides& overrides)
       : store_directory(overrides.store_directory.empty() ? config.data_directory
                                                           : overrides.store_directory),
-        storage(loop, store_directory),
+        storage(loop, store_directory, get_deferred_check(config.node.role)),
         environment{.scheduler = loop.get_scheduler(),
                     .random = overrides.random ? *overrides.random : random,
                     .storage = storage,
@@ -41,7 +49,7 @@ struct Daemon::Parts {
                         overrides.read_wall_clock ? overrides.read_wall_clock : read_wall_clock,
                     .read_overload_time = [&loop] { return loop.get_overload_time(); }},
         node(config.node, bind_storage(config), open_devices(loop, config, overrides),
-             overrides.strategy) {
+             overrides.strategy, /*is_custody_deferred=*/storage.is_check_pending()) {
     if (!config.battery_path.empty()) {
       battery_monitor.emplace(loop.get_scheduler(), config.battery_path,
                               std::bind_front(&Node::set_battery_level, &node));
@@ -50,11 +58,19 @@ struct Daemon::Parts {
       ndn_server.emplace(loop, environment.counters, config.ndn_socket, config.ndn_socket_mode,
                          make_ndn_protocol(node.get_interest_plane(), environment.counters));
     }
-    if (config.node.identity)
-      fleet.emplace(node, overrides.release_host,
-                    [this] { return service_probe->probe_services(); });
     web_services.emplace(loop, node, config, [this] { return fleet->get_report(); });
     service_probe.emplace(loop, config, web_services->get_gateway_url());
+    storage.run_after_check([this, &loop, config, release_host = overrides.release_host] {
+      start_store_services(loop, config, release_host);
+    });
+  }
+
+  /// Starts what reads the keys of get_deferred_check(). The trial of a release must include that.
+  void start_store_services(EventLoop& loop, const DaemonConfig& config,
+                            fleet::ReleaseHost* release_host) {
+    node.start_custody();
+    if (config.node.identity)
+      fleet.emplace(node, release_host, [this] { return service_probe->probe_services(); });
     // Last, so that a client that can connect finds every other service running.
     if (!config.control_socket.empty()) {
       control::MethodTable methods;

@@ -20,7 +20,7 @@ constexpr double kRecoveredBatteryLevel = 0.3;
 
 struct Node::Parts {
   Parts(NodeConfig node_config, Environment& node_environment,
-        const std::vector<LinkDevice*>& devices, const Strategy& strategy)
+        const std::vector<LinkDevice*>& devices, const Strategy& strategy, bool is_custody_deferred)
       : config(std::move(node_config)),
         environment(node_environment),
         link(environment, devices, config.role),
@@ -31,7 +31,9 @@ struct Node::Parts {
             config.identity ? config.identity->certificate->not_after : SiteTime::max())),
         announcements(environment.scheduler, *directory,
                       config.identity ? config.identity->certificate->label : "", config.position),
-        segment_store(environment, config.custody_bytes) {
+        segment_store(environment, config.custody_bytes, SegmentStore::kMaxUnpinnedBytes,
+                      is_custody_deferred ? SegmentStore::Loading::deferred
+                                          : SegmentStore::Loading::immediate) {
     link.set_authenticator(router->get_message_authenticator());
     if (config.has_fallback_store) router->advertise_fallback_store();
     if (config.role == NodeRole::relay) cell = cell::Cell::create(environment, link, *router);
@@ -83,6 +85,10 @@ struct Node::Parts {
     directory->set_route_check([this](NodeId node) {
       return node == config.identity->get_id() || router->find_route(node);
     });
+    if (!is_custody_deferred) start_custody();
+  }
+
+  void start_custody() {
     const CustodyContext custody_context{
         environment, *config.identity, trust,      *router,       *router,           *router,
         *router,     *directory,       *transport, segment_store, *inventory_service};
@@ -117,10 +123,18 @@ struct Node::Parts {
 };
 
 Node::Node(NodeConfig config, Environment& environment, const std::vector<LinkDevice*>& devices,
-           const Strategy& strategy)
-    : parts_(std::make_unique<Parts>(std::move(config), environment, devices, strategy)) {}
+           const Strategy& strategy, bool is_custody_deferred)
+    : parts_(std::make_unique<Parts>(std::move(config), environment, devices, strategy,
+                                     is_custody_deferred)) {}
 
 Node::~Node() = default;
+
+void Node::start_custody() {
+  if (parts_->segment_store.is_loaded()) return;
+  parts_->segment_store.load_entries();
+  parts_->start_custody();
+  if (parts_->custodian && parts_->is_battery_low) parts_->custodian->set_battery_low(true);
+}
 
 void Node::on_frame_received(Neighbor sender, const Frame& frame) {
   parts_->link.on_frame_received(sender, frame);

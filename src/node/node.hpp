@@ -49,9 +49,14 @@ struct Strategy {
 class Node {
  public:
   /// `devices[i]` becomes face i. The devices and `environment` outlive the node.
+  /// With `is_custody_deferred`, a pole forwards and plays video, but until start_custody() it
+  /// reads no stored segment or ledger, and is as silent about them as a dead pole.
   Node(NodeConfig config, Environment& environment, const std::vector<LinkDevice*>& devices,
-       const Strategy& strategy = {});
+       const Strategy& strategy = {}, bool is_custody_deferred = false);
   ~Node();
+
+  /// Has no effect unless custody is deferred.
+  void start_custody();
 
   // Driver events.
   void on_frame_received(Neighbor sender, const Frame& frame);
@@ -69,7 +74,7 @@ class Node {
   const NodeConfig& get_config() const;
   Environment& get_environment();
   Consumer& get_consumer();
-  /// Returns null on a phone.
+  /// Returns null on a phone, and while custody is deferred.
   Producer* get_producer();
   Directory& get_directory();
   LocalAnnouncements& get_announcements();

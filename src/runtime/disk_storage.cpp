@@ -4,6 +4,7 @@
 
 #include <boost/asio/post.hpp>
 #include <fstream>
+#include <future>
 #include <thread>
 
 #include "runtime/bad_sectors.hpp"
@@ -81,7 +82,8 @@ SqliteDatabase open_or_recover_database(const std::filesystem::path& path) {
 
 }  // namespace
 
-DiskStorage::DiskStorage(EventLoop& loop, const std::filesystem::path& directory)
+DiskStorage::DiskStorage(EventLoop& loop, const std::filesystem::path& directory,
+                         const DeferredCheck& deferred_check)
     : loop_(loop),
       directory_(directory),
       directory_lock_(loop.get_io_context(), lock_directory(directory, "node")),
@@ -91,11 +93,48 @@ DiskStorage::DiskStorage(EventLoop& loop, const std::filesystem::path& directory
   // It is not truncated, so that a power loss cannot empty it.
   std::ofstream(directory / kCommitCountName, std::ios::app).close();
   commit_count_file_.open(directory / kCommitCountName, std::ios::in | std::ios::out);
-  is_structure_intact_ = try_repair_database(CheckDepth::interior_pages, /*is_starting=*/true);
-  save_header();
+  is_check_pending_ = !deferred_check.key_prefixes.empty() &&
+                      file_size(directory / kDatabaseName) >= deferred_check.min_database_bytes &&
+                      writer_.is_intact_outside(deferred_check.key_prefixes);
+  is_structure_intact_ =
+      is_check_pending_ || try_repair_database(CheckDepth::interior_pages, /*is_starting=*/true);
+  if (!is_check_pending_) {
+    save_header();
+    schedule_overwrite();
+  }
+  boost::asio::post(loop.get_io_context(), loop.bind_handler(lifetime_, [this] {
+    is_loading_ = false;
+    // Earlier, it would compete with the start's reads, and its checkpoint would wait for them.
+    if (is_check_pending_) start_deferred_check();
+  }));
+}
+
+void DiskStorage::start_deferred_check() {
+  boost::asio::post(writer_thread_, [this] {
+    std::packaged_task<bool()> check(
+        [this] { return try_repair_database(CheckDepth::interior_pages, /*is_starting=*/true); });
+    const std::shared_future<bool> result = check.get_future();
+    check();
+    boost::asio::post(loop_.get_io_context(), loop_.bind_handler(lifetime_, [this, result] {
+      finish_deferred_check(result.get());
+    }));
+  });
+}
+
+void DiskStorage::finish_deferred_check(bool is_intact) {
+  is_structure_intact_ = is_intact;
+  is_check_pending_ = false;
+  boost::asio::post(writer_thread_, [this] { save_header(); });
   schedule_overwrite();
-  boost::asio::post(loop.get_io_context(),
-                    loop.bind_handler(lifetime_, [this] { is_loading_ = false; }));
+  start_commit();
+  is_loading_ = true;
+  if (load_after_check_) std::exchange(load_after_check_, nullptr)();
+  is_loading_ = false;
+}
+
+void DiskStorage::run_after_check(std::function<void()> load) {
+  if (!is_check_pending_) return load();
+  load_after_check_ = std::move(load);
 }
 
 void DiskStorage::report_lost_commits() {
@@ -168,6 +207,7 @@ void DiskStorage::schedule_check() {
 DiskStorage::~DiskStorage() {
   is_closing_ = true;
   writer_thread_.join();
+  if (is_check_pending_) try_repair_database(CheckDepth::interior_pages);
   batches_.erase(batches_.begin(), std::next(batches_.begin(), committing_count_));
   batches_.emplace_back();
   commit_batches(list_closed_batches());
@@ -256,7 +296,7 @@ void DiskStorage::scan_index(
 void DiskStorage::sync_writes(Callback<> on_synced) {
   batches_.back().on_synced = std::move(on_synced);
   batches_.emplace_back();
-  if (committing_count_ == 0) start_commit();
+  if (committing_count_ == 0 && !is_check_pending_) start_commit();
 }
 
 std::uint64_t DiskStorage::get_missing_bytes(std::uint64_t write_bytes) {

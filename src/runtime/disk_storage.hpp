@@ -12,6 +12,15 @@
 
 namespace ridgecast {
 
+/// The entries that a start may leave to a check in the background, during which commits wait.
+struct DeferredCheck {
+  /// In ascending order, each ending with '/'. No entry under them may be read or written before
+  /// DiskStorage::run_after_check() has run its function.
+  std::vector<std::string_view> key_prefixes;
+  /// A smaller database is checked at once, which takes under 0.1 s on a card of 15 MB/s.
+  std::uint64_t min_database_bytes = 256 << 20;
+};
+
 /// Storage in `directory`/store.db. Writes stay in memory until sync_writes() hands them to a
 /// writer thread, which commits all waiting batches with one fsync. A value that cannot be read is
 /// logged and treated as absent. Until the event loop runs, the node is loading its state and would
@@ -22,7 +31,8 @@ class DiskStorage final : public Storage {
   /// Throws Failure if `directory` is in use, unreadable, unwritable or of another format version.
   /// A damaged database is repaired. A file with no entry to recover is renamed and kept, and the
   /// node starts with an empty store. Each such loss is logged as an error.
-  DiskStorage(EventLoop& loop, const std::filesystem::path& directory);
+  DiskStorage(EventLoop& loop, const std::filesystem::path& directory,
+              const DeferredCheck& deferred_check = {});
   /// Commits the remaining writes without running their callbacks.
   ~DiskStorage() override;
 
@@ -39,6 +49,10 @@ class DiskStorage final : public Storage {
                  const std::function<void(std::string_view)>& visit) override;
   void sync_writes(Callback<> on_synced) override;
   std::uint64_t get_missing_bytes(std::uint64_t write_bytes) override;
+  /// Calls `load` once all entries are checked: now, or from the event loop, which throws
+  /// UnreadableDisk if the check or `load` cannot read the disk. It takes one function.
+  void run_after_check(std::function<void()> load);
+  bool is_check_pending() const { return is_check_pending_; }
   /// Lets small records use the space that is otherwise kept free. It must precede the first write.
   void disable_record_reserve() { record_reserve_bytes_ = 0; }
 
@@ -55,6 +69,8 @@ class DiskStorage final : public Storage {
 
   void report_lost_commits();
   void save_header();
+  void start_deferred_check();
+  void finish_deferred_check(bool is_intact);
   /// Returns false if the repair fails. At the start it throws UnreadableDisk, and later it runs on
   /// the writer thread.
   bool try_repair_database(CheckDepth depth, bool is_starting = false);
@@ -95,6 +111,8 @@ class DiskStorage final : public Storage {
   std::atomic<bool> is_overwrite_queued_ = false;
   std::atomic<bool> is_closing_ = false;
   bool is_loading_ = true;
+  bool is_check_pending_ = false;
+  std::function<void()> load_after_check_;
   /// False if the start found damage that it could not repair.
   bool is_structure_intact_ = false;
   /// All the reads that fail while loading share kReadRetryTimeout.

@@ -76,6 +76,9 @@ class SqliteDatabase {
   std::uint32_t get_index_root_page();
   /// Checks the schema.
   void check_tables();
+  /// Returns true if the entries whose keys have none of `key_prefixes`, and the pages that lead to
+  /// them and to their values, show no damage. See DeferredCheck::key_prefixes.
+  bool is_intact_outside(std::span<const std::string_view> key_prefixes);
   /// Checks the key index, the table of large values and the free list, and rebuilds each damaged
   /// one from its intact pages. It passes a description of each repair to `on_repair`.
   void repair_database(CheckDepth depth, const std::function<void(const std::string&)>& on_repair);
@@ -108,6 +111,7 @@ class SqliteDatabase {
   static std::unique_ptr<sqlite3, Deleter> open_connection(const char* name);
   static Bytes build_first_page(const Header& header);
   std::optional<std::string> find_index_fault();
+  bool is_range_intact(std::string_view first_key, std::string_view end_key);
   void rebuild_index();
   void clear_abandoned_pages();
   void repair_large_values(CheckDepth depth,

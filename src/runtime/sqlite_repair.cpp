@@ -192,6 +192,52 @@ std::optional<std::string> SqliteDatabase::find_index_fault() {
   }
 }
 
+bool SqliteDatabase::is_intact_outside(std::span<const std::string_view> key_prefixes) {
+  try {
+    std::string first_key;
+    for (const std::string_view prefix : key_prefixes) {
+      if (!is_range_intact(first_key, prefix)) return false;
+      first_key = prefix;
+      ++first_key.back();
+    }
+    return is_range_intact(first_key, "\xff");
+  } catch (const std::runtime_error&) {
+    return false;
+  }
+}
+
+// The writer's PageChecksums verify the interior pages. A damaged key can mislead the binary search
+// in its leaf, so the order is checked from a page before the range to a page after it.
+bool SqliteDatabase::is_range_intact(std::string_view first_key, std::string_view end_key) {
+  std::string anchor_key(first_key);
+  std::size_t margin_bytes = 0;
+  for (Query query(*this, "SELECT key, value FROM entries WHERE key < ? ORDER BY key DESC",
+                   {to_bytes(first_key)});
+       margin_bytes < PageFile::kPageSize && query.step();) {
+    const std::string_view key = to_string_view(query.get_blob(0));
+    if (key >= anchor_key) return false;
+    anchor_key = key;
+    margin_bytes += key.size() + query.get_blob(1).size();
+  }
+  std::optional<std::string> previous_key;
+  margin_bytes = 0;
+  for (Query query(*this, "SELECT key, value, large_id FROM entries WHERE key >= ? ORDER BY key",
+                   {to_bytes(anchor_key)});
+       margin_bytes < PageFile::kPageSize && query.step();) {
+    const std::string_view key = to_string_view(query.get_blob(0));
+    if (previous_key && key <= *previous_key) return false;
+    previous_key = key;
+    if (key >= end_key) {
+      margin_bytes += key.size() + query.get_blob(1).size();
+    } else if (key >= first_key && query.get_blob(1).empty()) {
+      Query row(*this, "SELECT 1 FROM large_values WHERE id = ?");
+      row.bind_integer(1, query.get_integer(2));
+      if (!row.step()) return false;
+    }
+  }
+  return true;
+}
+
 void SqliteDatabase::rebuild_index() {
   const std::uint32_t root_page = get_index_root_page();
   // The transaction's pages go to the log, so the file still has the old index.

@@ -67,6 +67,8 @@ void TelemetryService::on_interest_received(NodeId source, const ndn::Interest& 
   if (!prefix.is_prefix_of(interest.name) || interest.name.size() != prefix.size() + 1) {
     return counters.increment("drop.telemetry_unknown_name");
   }
+  // A report needs the node's custody and its release, which start together.
+  if (!node_.get_producer()) return counters.increment("drop.telemetry_starting");
   if (pending_interests_.size() >= kMaxPendingInterests) {
     return counters.increment("drop.telemetry_queue_full");
   }
@@ -76,6 +78,7 @@ void TelemetryService::on_interest_received(NodeId source, const ndn::Interest& 
 
 void TelemetryService::check_for_changes() {
   sample_timer_.start_after(kSampleInterval);
+  if (!node_.get_producer()) return;
   sampler_.record_samples();
   roster_.request_position();
   expired_keys_.record_neighbors(node_.get_router().list_neighbors());

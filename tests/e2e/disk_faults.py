@@ -1,10 +1,11 @@
-"""Damages the store of a stopped node."""
+"""Damages or slows the store of a stopped node."""
 
 import sqlite3
 from contextlib import closing
 from pathlib import Path
 
 from mesh import Node
+from programs import BIN
 
 PAGE_SIZE = 8192
 
@@ -40,3 +41,11 @@ def damage_log(node: Node) -> None:
     """Damages the middle of the write-ahead log of a node that was killed."""
     path = get_store_path(node).with_suffix(".db-wal")
     overwrite_bytes(path, path.stat().st_size // 2, 16)
+
+
+def attach_slow_card(node: Node, mb_per_second: float) -> None:
+    """From its next start, `node` runs on bench/custody/sd_card_model.cpp."""
+    node.command_prefix = [
+        *("env", f"LD_PRELOAD={BIN.parent}/bench-bin/libsd_card_model.so"),
+        *(f"SD_COUNTERS={node.directory}/card-counters", f"SD_MB_S={mb_per_second}"),
+    ]

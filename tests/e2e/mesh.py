@@ -71,11 +71,14 @@ class Node:
         return path
 
     def start(self, *command: object) -> None:
+        self.start_process(*command)
+        wait_until(self.is_listening, f"the control socket of {self.label}")
+
+    def start_process(self, *command: object) -> None:
         """Starts `command`, by default ridgecastd with this node's configuration."""
         command = command or (BIN / "ridgecastd", "--config", self.write_config())
         with self.log_path.open("ab") as log:
             self.process = self.site.start_process(*self.command_prefix, *command, stderr=log)
-        wait_until(self.is_listening, f"the control socket of {self.label}")
 
     def is_listening(self) -> bool:
         assert self.process and self.process.poll() is None, self.log_path.read_text()

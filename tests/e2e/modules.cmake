@@ -12,9 +12,9 @@ set(one_core_modules
 # These run daemons beside an encoder, or a browser with no video.
 set(two_core_modules
     admission drivers fleet fleet_contents fleet_trials full_disk gateway installation large_map
-    lifecycle lossy_chain media_commands media_files media_input_faults media_live media_metadata
-    pending_cap phone_sharing playback_recorder poster real_gateways rolling_restart stock_clients
-    unknown_end uplink valley_map)
+    large_store lifecycle lossy_chain media_commands media_files media_input_faults media_live
+    media_metadata pending_cap phone_sharing playback_recorder poster real_gateways rolling_restart
+    stock_clients unknown_end uplink valley_map)
 # Any other module gets enough for daemons, a live encoder and browsers that play video.
 set(default_core_count 4)
 
