@@ -39,6 +39,15 @@ Result<PlaylistOptions> parse_playlist_query(const http::Request& request,
   options.end_segment = reader.read_number("end", 0, kMaxSegmentNumber).value_or(kAnySegment);
   // VLC waits out a gap in the timestamps in real time.
   options.can_skip_numbers = !is_vlc(request.user_agent);
+  const std::string track(reader.read_text("track").value_or("video"));
+  if (track == "sound") {
+    options.track = PlaylistTrack::sound;
+  } else if (track == "captions") {
+    options.track = PlaylistTrack::captions;
+  } else if (track != "video") {
+    return make_error(ErrorCode::invalid_input,
+                      fmt::format("track must be video, sound or captions, not '{}'", track));
+  }
   return reader.check_result(options);
 }
 
@@ -71,7 +80,7 @@ class FeedEndWait final : public Operation {
 
 /// With `opened_s`, the variant is an EVENT playlist, unless the request has an `end`.
 void serve_multivariant_playlist(http::Exchange& exchange, const ndn::Name& name,
-                                 const Stream& stream, const media::MediaParameters& parameters,
+                                 const Stream& stream, media::MediaParameters parameters,
                                  SegmentNumber playback_start,
                                  std::optional<std::uint32_t> opened_s, std::uint32_t generation) {
   const http::Request& request = exchange.get_request();
@@ -93,7 +102,10 @@ void serve_multivariant_playlist(http::Exchange& exchange, const ndn::Name& name
     uri += fmt::format("&start={}&end={}", playback_start,
                        std::min(*stream.segment_count, options->end_segment));
   }
-  send_playlist(exchange, build_multivariant_playlist(stream, parameters, layer_count, uri));
+  parameters.has_captions = parameters.has_captions || options->track == PlaylistTrack::captions;
+  send_playlist(exchange, build_multivariant_playlist(
+                              stream, parameters,
+                              options->track == PlaylistTrack::sound ? 0 : layer_count, uri));
 }
 
 }  // namespace
@@ -150,7 +162,7 @@ void HlsRoutes::serve_file(http::Exchange& exchange, const ndn::Name& name, cons
   }
   if (file_name == "media.m3u8") return serve_media_playlist(exchange, name, stream);
   const bool has_version = name == stream->versioned_name;
-  if (!has_version && file_name != "init.mp4")
+  if (!has_version && file_name != "init.mp4" && file_name != "init.m4a")
     return send_not_found("has no version, so it has only playlists and init.mp4");
   if (file_name == "init.mp4" || file_name == "init.m4a") {
     const bool is_sound_only = file_name == "init.m4a";
@@ -163,12 +175,13 @@ void HlsRoutes::serve_file(http::Exchange& exchange, const ndn::Name& name, cons
                       send_init_segment)(media_files_.build_init_segment(*stream, is_sound_only));
   }
   if (file_name == "thumbnail.mp4") return serve_thumbnail(exchange, stream);
+  const std::string_view number = file_name.substr(0, file_name.rfind('.'));
+  if (file_name.ends_with(".vtt")) return segments_.serve_captions(exchange, stream, number);
   const bool is_sound_only = file_name.ends_with(".m4a");
   if (!is_sound_only && !file_name.ends_with(".m4s")) {
     return send_not_found(fmt::format("has no file '{}'", file_name));
   }
-  segments_.serve_segment(exchange, stream, file_name.substr(0, file_name.rfind('.')),
-                          is_sound_only);
+  segments_.serve_segment(exchange, stream, number, is_sound_only);
 }
 
 void HlsRoutes::serve_media_playlist(http::Exchange& exchange, const ndn::Name& name,

@@ -20,6 +20,11 @@ constexpr std::uint64_t kContainerKbps = 12;
 /// has a whole key frame, and any segment can make up for a small predecessor.
 constexpr double kPeakRateRatio = 1.5;
 
+/// By PlaylistTrack.
+constexpr std::array<std::string_view, 3> kExtensions{"m4s", "m4a", "vtt"};
+/// The peak of Opus at a mean of 48 kbps, with its boxes and captions.
+constexpr unsigned kSoundBitRate = 72'000;
+
 enum class PlaylistKind : std::uint8_t { recording, timeline };
 
 Duration get_segment_duration(const Stream& stream, SegmentNumber segment) {
@@ -30,7 +35,7 @@ Duration get_segment_duration(const Stream& stream, SegmentNumber segment) {
 
 /// Appends the segments of `period` from media sequence number `first_sequence` on.
 void append_period(std::string& playlist, const Period& period, SegmentNumber first_sequence,
-                   unsigned max_layer_count, PlaylistKind kind) {
+                   const PlaylistOptions& options, PlaylistKind kind) {
   // Another version can follow a feed's last segment, at the next multiple of 2 s. A segment can be
   // listed before it is known to be the last, and its entry must not change, so all are padded.
   const bool is_padded = kind == PlaylistKind::timeline && period.stream->kind == StreamKind::live;
@@ -40,27 +45,33 @@ void append_period(std::string& playlist, const Period& period, SegmentNumber fi
     const SegmentNumber segment = period.first_segment + sequence - period.first_sequence;
     std::string query;
     if (sequence != segment) query += fmt::format("&at={}", sequence);
-    if (max_layer_count < kMaxLayerCount) query += fmt::format("&layers={}", max_layer_count);
+    if (options.max_layer_count < kMaxLayerCount && options.track == PlaylistTrack::video)
+      query += fmt::format("&layers={}", options.max_layer_count);
     if (is_padded) query += "&pad=1";
     if (!query.empty()) query.front() = '?';
     const Duration duration =
         is_padded ? kSegmentDuration : get_segment_duration(*period.stream, segment);
-    playlist += fmt::format("#EXTINF:{:.4g},\n{}{}.m4s{}\n", to_seconds(duration), directory,
-                            segment, query);
+    playlist +=
+        fmt::format("#EXTINF:{:.4g},\n{}{}.{}{}\n", to_seconds(duration), directory, segment,
+                    kExtensions.at(static_cast<std::size_t>(options.track)), query);
   }
 }
 
 /// Periods need no EXT-X-DISCONTINUITY or EXT-X-MAP of their own, at which VLC 3 stops: their
 /// timestamps are continuous, and each VP9 key frame declares its picture size.
 std::string format_playlist(const ndn::Name& name, const std::deque<Period>& periods,
-                            SegmentNumber first_sequence, unsigned max_layer_count,
+                            SegmentNumber first_sequence, const PlaylistOptions& options,
                             PlaylistKind kind, std::string_view type_tag, bool has_ended) {
-  std::string playlist = fmt::format(
-      "{}#EXT-X-TARGETDURATION:{}\n{}#EXT-X-MEDIA-SEQUENCE:{}\n#EXT-X-MAP:URI=\"{}\"\n",
-      kPlaylistHeader, kSegmentDuration / 1s, type_tag,
-      std::max(first_sequence, periods.front().first_sequence), format_hls_path(name, "init.mp4"));
+  std::string playlist = fmt::format("{}#EXT-X-TARGETDURATION:{}\n{}#EXT-X-MEDIA-SEQUENCE:{}\n",
+                                     kPlaylistHeader, kSegmentDuration / 1s, type_tag,
+                                     std::max(first_sequence, periods.front().first_sequence));
+  if (options.track != PlaylistTrack::captions) {
+    playlist += fmt::format(
+        "#EXT-X-MAP:URI=\"{}\"\n",
+        format_hls_path(name, options.track == PlaylistTrack::sound ? "init.m4a" : "init.mp4"));
+  }
   for (const Period& period : periods)
-    append_period(playlist, period, first_sequence, max_layer_count, kind);
+    append_period(playlist, period, first_sequence, options, kind);
   if (has_ended) playlist += "#EXT-X-ENDLIST\n";
   return playlist;
 }
@@ -82,6 +93,18 @@ std::string format_hls_path(const ndn::Name& name, std::string_view file_name) {
 std::string build_multivariant_playlist(const Stream& stream,
                                         const media::MediaParameters& parameters,
                                         unsigned layer_count, std::string_view media_uri) {
+  std::string header(kPlaylistHeader);
+  if (parameters.has_captions) {
+    header += fmt::format(
+        "#EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID=\"captions\",NAME=\"Captions\",AUTOSELECT=YES,URI=\"{"
+        "}&track=captions\"\n",
+        media_uri);
+  }
+  const std::string_view group = parameters.has_captions ? ",SUBTITLES=\"captions\"" : "";
+  if (layer_count == 0) {
+    return fmt::format("{}#EXT-X-STREAM-INF:BANDWIDTH={},CODECS=\"Opus\"{}\n{}&track=sound\n",
+                       header, kSoundBitRate, group, media_uri);
+  }
   const auto take_layers = [&](const auto& layers) {
     return std::span(layers).first(std::min<std::size_t>(layer_count, layers.size()));
   };
@@ -91,17 +114,17 @@ std::string build_multivariant_playlist(const Stream& stream,
       1000 * std::accumulate(rates.begin(), rates.end(), kContainerKbps);
   return fmt::format(
       "{}#EXT-X-STREAM-INF:BANDWIDTH={:.0f},AVERAGE-BANDWIDTH={},CODECS=\"{}\","
-      "RESOLUTION={}x{},FRAME-RATE={}\n{}\n",
-      kPlaylistHeader, kPeakRateRatio * mean_rate, mean_rate,
+      "RESOLUTION={}x{},FRAME-RATE={}{}\n{}\n",
+      header, kPeakRateRatio * mean_rate, mean_rate,
       media::format_mp4_codecs(take_layers(parameters.layer_sizes)), size.width, size.height,
-      media::kFrameRate, media_uri);
+      media::kFrameRate, group, media_uri);
 }
 
 std::string build_vod_playlist(const StreamPtr& stream, const PlaylistOptions& options) {
   const SegmentNumber end_segment =
       std::min(stream->segment_count.value_or(0), options.end_segment);
   return format_playlist(stream->versioned_name, {{.stream = stream, .end_segment = end_segment}},
-                         options.first_segment, options.max_layer_count, PlaylistKind::recording,
+                         options.first_segment, options, PlaylistKind::recording,
                          format_type_tag(*stream, options, "VOD"), /*has_ended=*/true);
 }
 
@@ -110,7 +133,7 @@ std::string build_event_playlist(const StreamPtr& stream, const PlaylistOptions&
   return format_playlist(
       stream->versioned_name,
       {{.stream = stream, .end_segment = stream->segment_count.value_or(0)}}, options.first_segment,
-      options.max_layer_count, PlaylistKind::recording,
+      options, PlaylistKind::recording,
       format_type_tag(*stream, options, "EVENT") + "#EXT-X-START:TIME-OFFSET=0\n", has_ended);
 }
 
@@ -183,8 +206,8 @@ std::string Timeline::build_playlist(const ndn::Name& name, const PlaylistOption
     first_sequence = std::max(first_sequence, last_skip_sequence_) + skipped_count_;
     for (Period& period : periods) period.first_sequence += skipped_count_;
   }
-  return format_playlist(name, periods, first_sequence, options.max_layer_count,
-                         PlaylistKind::timeline, "", has_ended_);
+  return format_playlist(name, periods, first_sequence, options, PlaylistKind::timeline, "",
+                         has_ended_);
 }
 
 }  // namespace ridgecast::gateway

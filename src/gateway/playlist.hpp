@@ -14,8 +14,12 @@ inline constexpr std::string_view kHlsPathPrefix = "/hls";
 /// Returns the URL path of `file_name` under `name`.
 std::string format_hls_path(const ndn::Name& name, std::string_view file_name);
 
+/// What the segments of a media playlist contain. `video` includes the sound.
+enum class PlaylistTrack : std::uint8_t { video, sound, captions };
+
 /// Returns a multivariant playlist whose one variant, at `media_uri`, has up to `layer_count`
 /// layers. The gateway adapts the layer count of each segment, so the player need not switch.
+/// With a `layer_count` of 0, the variant has sound alone.
 std::string build_multivariant_playlist(const Stream& stream,
                                         const media::MediaParameters& parameters,
                                         unsigned layer_count, std::string_view media_uri);
@@ -38,6 +42,7 @@ struct PlaylistOptions {
   bool is_start_fixed = true;
   /// If false, a live playlist has no gap in its numbers or timestamps, so poles can differ.
   bool can_skip_numbers = true;
+  PlaylistTrack track = PlaylistTrack::video;
 };
 
 /// Returns the media playlist of a stream that has a `segment_count`.

@@ -8,6 +8,7 @@
 
 #include "gateway/playout/page_messages.hpp"
 #include "gateway/responses.hpp"
+#include "media/format/captions.hpp"
 #include "runtime/station_address.hpp"
 
 namespace ridgecast::gateway {
@@ -29,7 +30,10 @@ std::uint64_t compute_client_key(const http::Request& request) {
 }
 
 Result<SegmentQuery> parse_segment_query(const http::Request& request, const StreamPtr& stream,
-                                         SegmentNumber segment) {
+                                         std::string_view number) {
+  const auto parsed = parse_number("the segment number", number, 0, kMaxSegmentNumber);
+  if (!parsed) return tl::unexpected(parsed.error());
+  const SegmentNumber segment = *parsed;
   if (stream->segment_count && segment >= *stream->segment_count) {
     return make_error(
         stream->is_length_estimated ? ErrorCode::not_ready : ErrorCode::not_found,
@@ -68,10 +72,7 @@ SegmentRoutes::SegmentRoutes(MediaFiles& media_files, PlayerService& players, Hl
 
 void SegmentRoutes::serve_segment(http::Exchange& exchange, const StreamPtr& stream,
                                   std::string_view number, bool is_sound_only) {
-  auto query =
-      parse_number("the segment number", number, 0, kMaxSegmentNumber).and_then([&](auto segment) {
-        return parse_segment_query(exchange.get_request(), stream, segment);
-      });
+  auto query = parse_segment_query(exchange.get_request(), stream, number);
   if (!query) return send_error(exchange, query.error());
   query->is_sound_only = is_sound_only;
   if (is_sound_only) query->max_layer_count = 1;
@@ -104,6 +105,30 @@ void SegmentRoutes::serve_segment(http::Exchange& exchange, const StreamPtr& str
   };
   operation->scheduler_request = players_.serve_request(*query, std::move(connection));
   exchange.hold_operation(std::move(operation));
+}
+
+void SegmentRoutes::serve_captions(http::Exchange& exchange, const StreamPtr& stream,
+                                   std::string_view number) {
+  auto query = parse_segment_query(exchange.get_request(), stream, number);
+  if (!query) return send_error(exchange, query.error());
+  query->is_sound_only = true;
+  query->max_layer_count = 1;
+  const auto send_captions =
+      [&exchange, start = kSegmentDuration * query->timeline_index](const PlayerResponse& answer) {
+        std::vector<media::Cue> cues;
+        const auto end = answer.segment.and_then([&](const Segment& segment) {
+          return media::append_cues(cues, assemble_layer(segment, 0), start);
+        });
+        if (!end) return send_error(exchange, end.error(), answer.retry_after);
+        exchange.send_response(create_compressed_response(
+            exchange.get_request(), "text/vtt; charset=utf-8", media::format_webvtt(cues)));
+      };
+  // The answer has a few hundred bytes, so it does not count as a viewer of the access radio.
+  exchange.hold_operation(players_.serve_request(
+      *query, {.send_response = send_captions,
+               .get_outstanding_bytes = [&exchange] { return exchange.get_outstanding_bytes(); },
+               .is_receiver_stalled = [&exchange] { return exchange.is_receiver_stalled(); },
+               .address_hash = hash_client_address(exchange.get_request())}));
 }
 
 Result<http::Response> SegmentRoutes::build_response(const SegmentQuery& query,

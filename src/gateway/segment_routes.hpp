@@ -18,13 +18,14 @@ struct SegmentQuery : PlayerRequest {
   bool is_padded = false;
 };
 
-/// Serves NUMBER.m4s and NUMBER.m4a.
+/// Serves NUMBER.m4s, NUMBER.m4a and NUMBER.vtt.
 class SegmentRoutes {
  public:
   SegmentRoutes(MediaFiles& media_files, PlayerService& players, HlsSessions& sessions);
 
   void serve_segment(http::Exchange& exchange, const StreamPtr& stream, std::string_view number,
                      bool is_sound_only);
+  void serve_captions(http::Exchange& exchange, const StreamPtr& stream, std::string_view number);
 
  private:
   Result<http::Response> build_response(const SegmentQuery& query, const Segment& segment);

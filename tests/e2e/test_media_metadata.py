@@ -139,20 +139,11 @@ def test_no_band_of_uncorrelated_sound_cancels_in_mono(
     assert mono_power > 0.9 * left_power
 
 
-def test_subtitles_get_one_notice(publisher: Node, tmp_path: Path) -> None:
+def test_a_second_subtitle_track_gets_one_notice(publisher: Node, tmp_path: Path) -> None:
     (tmp_path / "text.srt").write_text("1\n00:00:00,100 --> 00:00:00,400\nHello\n")
-    options = f"-i {tmp_path / 'text.srt'} -c:s mov_text -timecode 01:00:00:00"
+    maps = "-map 0 -map 1 -map 2 -map 2"
+    options = f"-i {tmp_path / 'text.srt'} {maps} -c:s mov_text -timecode 01:00:00:00"
     path = create_pattern(tmp_path / "input.mp4", options, duration=0.5)
     notices = publisher.run_command("publish", NAME, path, "--loop", "--duration", 2).stderr
     assert notices.count("is not published") == 1
-    assert "it has subtitles (mov_text)" in notices
-
-
-def test_closed_captions_get_a_notice(publisher: Node, tmp_path: Path) -> None:
-    contents = create_pattern(tmp_path / "input.h264", duration=0.5).read_bytes()
-    # An SEI message of ATSC A/53 with one pair of characters, before the first slice.
-    message = b"\0\0\1\x06\x04\x0e\xb5\x00\x31GA94\x03\x41\xff\xfc\xc8\xe9\xff\x80"
-    offset = contents.index(b"\0\0\1\x65")
-    (tmp_path / "input.h264").write_bytes(contents[:offset] + message + contents[offset:])
-    notices = publisher.run_command("publish", NAME, tmp_path / "input.h264").stderr
-    assert "The closed captions in the video" in notices
+    assert "it has further subtitles or subtitles as pictures (mov_text)" in notices

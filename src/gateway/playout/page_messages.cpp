@@ -41,6 +41,7 @@ Subscription read_subscription(const Json& json) {
   subscription.received_layer_count = read_number(json, "received_layers", 0, 0, kMaxLayerCount);
   subscription.accepts_sound_only = json.value("accepts_sound_only", false);
   subscription.is_sound_only = json.value("is_sound_only", false);
+  subscription.prefers_sound_only = json.value("prefers_sound_only", false);
   subscription.accepts_thinned = json.value("accepts_thinned", false);
   subscription.accepts_fallback = json.value("accepts_fallback", false);
   if (json.contains("copies")) {
@@ -63,6 +64,7 @@ Json write_subscription(const Subscription& subscription) {
   if (subscription.has_played_live) json["has_played_live"] = true;
   if (subscription.accepts_sound_only) json["accepts_sound_only"] = true;
   if (subscription.is_sound_only) json["is_sound_only"] = true;
+  if (subscription.prefers_sound_only) json["prefers_sound_only"] = true;
   if (subscription.accepts_thinned) json["accepts_thinned"] = true;
   if (subscription.accepts_fallback) json["accepts_fallback"] = true;
   if (const StoredCopies& copies = subscription.copies; !copies.layer_counts.empty())

@@ -49,6 +49,8 @@ struct Subscription {
   bool accepts_sound_only = false;
   bool is_sound_only = false;
   bool accepts_thinned = false;
+  /// The viewer has chosen sound alone.
+  bool prefers_sound_only = false;
   /// See SegmentMessage::is_fallback.
   bool accepts_fallback = false;
   StoredCopies copies;

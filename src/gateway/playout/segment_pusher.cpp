@@ -248,7 +248,7 @@ bool SegmentPusher::try_offer_copy() {
   const unsigned layer_count = subscription_.copies.get_layer_count(key);
   const unsigned expected_count =
       std::min(subscription_.max_layer_count, context_.players.estimate_layer_count(stream_));
-  if (layer_count == 0 || subscription_.is_sound_only ||
+  if (layer_count == 0 || subscription_.is_sound_only || subscription_.prefers_sound_only ||
       context_.directory.is_segment_expired(key) ||
       (layer_count < expected_count && cursor_.has_started() && !is_refused()) ||
       !announce_stream(/*is_sound_only=*/false))
@@ -262,7 +262,8 @@ bool SegmentPusher::try_offer_copy() {
 }
 
 void SegmentPusher::request_segment() {
-  const bool is_sound_only = std::exchange(should_request_sound_, false);
+  const bool is_sound_only =
+      std::exchange(should_request_sound_, false) || subscription_.prefers_sound_only;
   is_request_overdue_ = is_next_segment_overdue();
   update_target();
   const PlayerRequest request{

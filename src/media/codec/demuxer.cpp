@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "media/codec/caption_decoder.hpp"
 #include "media/codec/codec_names.hpp"
 #include "media/codec/concat_list.hpp"
 #include "media/codec/container_orientation.hpp"
@@ -88,6 +89,7 @@ Demuxer::Demuxer(const Input& input, bool is_live, std::function<bool()> is_stop
       context_(open_input()),
       video_(*context_, AVMEDIA_TYPE_VIDEO),
       audio_(*context_, AVMEDIA_TYPE_AUDIO, video_.get_stream()),
+      subtitles_(find_subtitle_track(*context_)),
       corrector_(
           [this](Duration step) {
             on_notice_(
@@ -283,6 +285,12 @@ void Demuxer::select_next_packets() {
     return;
   }
   const AVStream& stream = get_stream(*packet);
+  if (subtitles_ == nullptr && stream.codecpar->codec_type == AVMEDIA_TYPE_SUBTITLE)
+    subtitles_ = find_subtitle_track(*context_);
+  if (&stream == subtitles_) {
+    if (packet->pts != AV_NOPTS_VALUE) packet->pts += corrector_.get_video_offset().count();
+    return packets_.push_back(std::move(packet));
+  }
   TrackSelector& track = audio_.is_candidate(stream) ? audio_ : video_;
   if (!track.is_candidate(stream)) return record_dropped_track(stream);
   if (&track == &audio_ && video_.is_in_dropped_program(stream)) {
@@ -335,7 +343,8 @@ void Demuxer::record_dropped_track(const AVStream& stream) {
   }
   track_notices_.insert(fmt::format(
       "Track {} of {} is not published: it has {} ({})", stream.index, input_.display_name,
-      codec.codec_type == AVMEDIA_TYPE_SUBTITLE ? "subtitles" : "data or an unsupported codec",
+      codec.codec_type == AVMEDIA_TYPE_SUBTITLE ? "further subtitles or subtitles as pictures"
+                                                : "data or an unsupported codec",
       describe_codec(codec)));
 }
 

@@ -22,8 +22,8 @@ struct FileSummary {
   std::vector<std::uint32_t> packet_checksums;
 };
 
-/// Reads the main video and audio tracks of a file or of one connection. Its functions throw
-/// Failure (invalid_input) for bad data or a failed connection.
+/// Reads the main video, audio and subtitle tracks of a file or of one connection. Its functions
+/// throw Failure (invalid_input) for bad data or a failed connection.
 class Demuxer {
  public:
   /// Blocking calls poll `is_stop_requested` and fail once it returns true. With `verified_file`,
@@ -38,11 +38,12 @@ class Demuxer {
   /// Returns true if there is an audio track, or if a format that declares no tracks has only just
   /// begun. A track can still appear after this returns false.
   bool is_audio_expected() const;
+  bool has_subtitle_track() const { return subtitles_ != nullptr; }
   /// Returns true for MP4, whose tracks alternate in chunks as long as a key frame interval.
   bool is_fragmented() const;
   /// Returns a notice for each track whose packets have been dropped so far.
   const std::set<std::string>& get_track_notices() const { return track_notices_; }
-  /// Returns the next packet of either track, with timestamps in kMicroseconds, or null at the end
+  /// Returns the next packet of these tracks, with timestamps in kMicroseconds, or null at the end
   /// of the input. After kReadTimeout without data, it polls `should_disconnect`.
   PacketPtr read_packet(std::function<bool()> should_disconnect);
   /// Makes a blocked or later read fail. Any thread may call it.
@@ -89,6 +90,7 @@ class Demuxer {
   ContextPtr context_;
   TrackSelector video_;
   TrackSelector audio_;
+  const AVStream* subtitles_;
   TimestampCorrector corrector_;
   std::deque<PacketPtr> packets_;
   std::map<int, std::uint64_t> packet_counts_;  ///< By stream index.

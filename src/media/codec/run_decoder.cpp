@@ -36,6 +36,7 @@ unsigned get_decoder_thread_count(const AVCodecParameters& codec, bool is_live) 
 
 void RunDecoder::decode_packet(const AVStream& stream, const AVPacket& packet) {
   const AVMediaType type = stream.codecpar->codec_type;
+  if (type == AVMEDIA_TYPE_SUBTITLE) return captions_.decode_subtitle(stream, packet);
   Track& track = get_track(type);
   if (!track.decoder || !track.decoder->can_decode(stream)) {
     run_decoder(type, nullptr);
@@ -82,9 +83,7 @@ void RunDecoder::output_frame(AVMediaType type, FramePtr frame) {
     report_once_(fmt::format("The {} of {} has damaged frames, which are published as decoded",
                              track_name, name));
   }
-  if (av_frame_get_side_data(frame.get(), AV_FRAME_DATA_A53_CC) != nullptr) {
-    report_once_(fmt::format("The closed captions in the video of {} are not published", name));
-  }
+  if (type == AVMEDIA_TYPE_VIDEO) captions_.label_picture(*frame);
   on_frame_(std::move(frame));
 }
 

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "media/codec/caption_decoder.hpp"
 #include "media/codec/decoder.hpp"
 #include "media/codec/transcode_options.hpp"
 
@@ -10,13 +11,17 @@ namespace ridgecast::media {
 /// Returns 0 if libavcodec may choose.
 unsigned get_decoder_thread_count(const AVCodecParameters& codec, bool is_live);
 
-/// Decodes both tracks of one connection or one pass over a file, and reports what it cannot
+/// Decodes the tracks of one connection or one pass over a file, and reports what it cannot
 /// decode. For a clip, it throws Failure (invalid_input) if a decoder rejects a packet.
 class RunDecoder {
  public:
   /// `report_once` receives the notices that need no repetition.
-  RunDecoder(const TranscodeOptions& options, FrameHandler on_frame, NoticeHandler report_once)
-      : options_(options), on_frame_(std::move(on_frame)), report_once_(std::move(report_once)) {}
+  RunDecoder(const TranscodeOptions& options, bool has_subtitle_track, FrameHandler on_frame,
+             NoticeHandler report_once)
+      : options_(options),
+        on_frame_(std::move(on_frame)),
+        report_once_(std::move(report_once)),
+        captions_(has_subtitle_track, report_once_) {}
   RunDecoder(const RunDecoder&) = delete;
 
   void decode_packet(const AVStream& stream, const AVPacket& packet);
@@ -44,6 +49,7 @@ class RunDecoder {
   const TranscodeOptions& options_;
   FrameHandler on_frame_;
   NoticeHandler report_once_;
+  CaptionDecoder captions_;
   Track video_;
   Track audio_;
   std::string video_codec_name_;

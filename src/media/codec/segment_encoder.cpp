@@ -53,6 +53,7 @@ bool SegmentEncoder::is_behind() {
 }
 
 void SegmentEncoder::write_picture(const AVFrame& picture) {
+  captions_.add_picture(picture);
   get_next_worker().pictures.push(
       {FramePtr(av_frame_clone(&picture)), scene_detector_.detect_change(picture)});
   ++written_frame_count_;
@@ -159,7 +160,7 @@ std::optional<EncodedSegment> SegmentEncoder::read_segment(
            std::size_t{frame_count} * kAudioPacketsPerSegment) {
       auto packet = audio_packets_.pop();
       if (!packet) return std::nullopt;
-      base.audio_packets.push_back(std::move(*packet));
+      base.audio_packets.push_back(captions_.process_packet(std::move(*packet)));
     }
     if (part_count_ > 1 && !base.video_frames.empty()) on_part(encode_payloads(part->layers));
     for (std::size_t layer = 0; layer < layers.size(); ++layer)

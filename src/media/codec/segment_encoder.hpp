@@ -2,6 +2,7 @@
 
 #include "media/codec/audio_encoder.hpp"
 #include "media/codec/blocking_queue.hpp"
+#include "media/codec/caption_embedder.hpp"
 #include "media/codec/ladder_controller.hpp"
 #include "media/codec/scene_detector.hpp"
 #include "media/codec/transcode_options.hpp"
@@ -24,6 +25,7 @@ class SegmentEncoder {
   void finish_stream();
   /// Makes a blocked or later write_picture() throw. Any thread may call it.
   void cancel_stream();
+  bool has_captions() const { return captions_.has_captions(); }
 
   /// Waits for the next segment. Returns nullopt after the last. With several parts, it passes each
   /// to `on_part` as soon as it is encoded.
@@ -73,6 +75,7 @@ class SegmentEncoder {
   unsigned part_count_;
   BlockingQueue<Bytes> audio_packets_;
   AudioEncoder audio_encoder_;
+  CaptionEmbedder captions_;
   std::uint64_t written_frame_count_ = 0;
   std::uint64_t read_segment_count_ = 0;
   std::mutex controller_mutex_;

@@ -130,6 +130,7 @@ void Source::read_run() {
 
 void Source::decode_run(Demuxer& demuxer) {
   const bool is_fragmented = demuxer.is_fragmented();
+  const bool has_subtitle_track = demuxer.has_subtitle_track();
   // It precedes the decoder, which refers to its streams.
   std::optional<PacketBuffer> buffer;
   if (options_.is_real_time()) buffer.emplace(demuxer, [&] { return read_packet(demuxer); });
@@ -140,7 +141,8 @@ void Source::decode_run(Demuxer& demuxer) {
     frames_.push(
         {std::move(frame), run_count_, input.is_audio_expected, input.arrival_time, is_fragmented});
   };
-  RunDecoder decoder(options_, push_frame, std::bind_front(&Source::report_once, this));
+  RunDecoder decoder(options_, has_subtitle_track, push_frame,
+                     std::bind_front(&Source::report_once, this));
   while (auto next_input = buffer ? buffer->pop_packet() : read_packet(demuxer)) {
     input = std::move(*next_input);
     decoder.decode_packet(*input.stream, *input.packet);
@@ -177,7 +179,8 @@ std::optional<SourcePacket> Source::read_packet(Demuxer& demuxer) {
   for (const std::string& notice : demuxer.get_track_notices()) report_once(notice);
   if (!packet) return std::nullopt;
   const AVStream& stream = demuxer.get_stream(*packet);
-  if (options_.is_live && options_.input.kind == InputKind::pipe)
+  if (options_.is_live && options_.input.kind == InputKind::pipe &&
+      stream.codecpar->codec_type != AVMEDIA_TYPE_SUBTITLE)
     pace_pipe(*packet, stream.codecpar->codec_type == AVMEDIA_TYPE_AUDIO);
   return SourcePacket{std::move(packet), &stream, demuxer.is_audio_expected(),
                       get_monotonic_time()};

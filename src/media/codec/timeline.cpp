@@ -4,6 +4,7 @@
 #include <cmath>
 #include <utility>
 
+#include "media/codec/caption_embedder.hpp"
 #include "media/codec/conversion.hpp"
 
 namespace ridgecast::media {
@@ -124,6 +125,7 @@ void Timeline::fill_outage(std::int64_t frame_count) {
     handlers_.on_notice(fmt::format("No picture at {:.1f} s: showing the slate",
                                     to_seconds(get_frames_duration(frame_count_))));
     FilterChain(kFrameTimeBase, [this](FramePtr slate) {
+      av_dict_set(&slate->metadata, kCaptionKey, nullptr, 0);
       last_picture_ = std::move(slate);
     }).filter_frame(describe_slate(*last_picture_), FramePtr(av_frame_clone(last_picture_.get())));
   }

@@ -20,6 +20,8 @@ class TimestampCorrector {
   /// `packet` has timestamps in kMicroseconds. `arrival_time` is absent for a recording. A PTS that
   /// has stepped without its DTS is erased, so that the decoder uses the DTS.
   void correct_packet(AVPacket& packet, bool is_audio, std::optional<Duration> arrival_time);
+  /// Returns what is being added to the timestamps of the video.
+  Duration get_video_offset() const { return video_.offset; }
 
  private:
   struct Track {

@@ -56,7 +56,9 @@ class Transcoder::Pipeline {
     return segment;
   }
 
-  const Ladder& get_ladder() const { return ladder_.value(); }
+  MediaParameters get_parameters() const {
+    return {ladder_.value().get_layer_sizes(), {}, encoder_.has_captions()};
+  }
 
  private:
   void run_conversion() try {
@@ -241,8 +243,6 @@ Transcoder::~Transcoder() = default;
 
 std::optional<EncodedSegment> Transcoder::read_segment() { return pipeline_->read_segment(); }
 
-MediaParameters Transcoder::get_parameters() const {
-  return {pipeline_->get_ladder().get_layer_sizes()};
-}
+MediaParameters Transcoder::get_parameters() const { return pipeline_->get_parameters(); }
 
 }  // namespace ridgecast::media

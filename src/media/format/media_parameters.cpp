@@ -7,6 +7,8 @@ namespace ridgecast::media {
 namespace {
 
 constexpr std::uint8_t kParametersVersion = 1;
+/// The number after the layer sizes. Stored records can have any other value there.
+constexpr std::uint64_t kHasCaptions = 1;
 
 static_assert(get_frames_duration(kFramesPerSegment) == kSegmentDuration);
 static_assert(1s * kAudioPacketsPerSegment * kSamplesPerAudioPacket ==
@@ -23,7 +25,7 @@ Bytes encode_media_parameters(const MediaParameters& parameters) {
     writer.write_integer(size.width);
     writer.write_integer(size.height);
   }
-  writer.write_var_number(0);  // Reserved.
+  writer.write_var_number(parameters.has_captions ? kHasCaptions : 0);
   if (parameters.content_digest) writer.write_bytes(*parameters.content_digest);
   return bytes;
 }
@@ -42,7 +44,7 @@ Result<MediaParameters> decode_media_parameters(ByteSpan bytes) {
     if (size.width == 0 || size.height == 0) reader.invalidate();
     parameters.layer_sizes.push_back(size);
   }
-  reader.read_var_number();  // Reserved. Stored records can have any value.
+  parameters.has_captions = reader.read_var_number() == kHasCaptions;
   if (reader.has_more()) {
     std::ranges::copy(reader.read_bytes(sizeof(Digest)),
                       parameters.content_digest.emplace().begin());

@@ -35,6 +35,8 @@ struct MediaParameters {
   std::vector<FrameSize> layer_sizes;
   /// Identifies the payloads of a whole clip, so that publishing them again can be recognised.
   std::optional<Digest> content_digest;
+  /// The source had captions when the stream was announced. A feed's can also begin later.
+  bool has_captions = false;
 
   bool operator==(const MediaParameters&) const = default;
 };

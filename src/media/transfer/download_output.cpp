@@ -1,5 +1,6 @@
 #include "media/transfer/download_output.hpp"
 
+#include "media/codec/subtitle_muxer.hpp"
 #include "media/transfer/digest_list.hpp"
 #include "runtime/files.hpp"
 
@@ -11,20 +12,28 @@ namespace fs = std::filesystem;
 class VideoOutput final : public DownloadOutput {
  public:
   VideoOutput(const fs::path& path, std::span<const FrameSize> layer_sizes, VideoEncoding encoding)
-      : file_(path), writer_(file_.get_path(), get_container_name(path), layer_sizes, encoding) {}
+      : file_(path),
+        container_name_(get_container_name(path)),
+        writer_(file_.get_path(), container_name_, layer_sizes, encoding) {}
 
   void add_segment(SegmentNumber /*number*/, std::span<const Bytes> payloads) override {
     writer_.write_segment(payloads);
+    duration_ = get_or_throw(append_cues(cues_, payloads.front(), duration_));
   }
 
   void commit_output(const PartialOutput::RenameCheck& before_rename) override {
     writer_.finish_file();
+    // A container lists its tracks first, but a feed's captions can begin at any time.
+    if (!cues_.empty()) add_subtitle_track(file_.get_path(), container_name_, cues_);
     file_.commit_output(before_rename);
   }
 
  private:
   PartialOutput file_;
+  const char* container_name_;
   VideoFileWriter writer_;
+  std::vector<Cue> cues_;
+  Duration duration_{};
 };
 
 class RawOutput final : public DownloadOutput {

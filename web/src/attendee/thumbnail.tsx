@@ -2,7 +2,7 @@ import { useEffect, useRef } from "preact/hooks";
 import { fetchBytes, isLive, type Stream } from "../common/api";
 import { MseSink } from "../playback/mse_sink";
 import { drawNativePicture } from "../playback/picture_decoder";
-import { demuxFragment } from "../playback/wasm/mp4_demuxer";
+import { demuxFragment } from "../playback/mp4_demuxer";
 import { drawImage, WasmDecoder } from "../playback/wasm/wasm_decoder";
 import "./thumbnail.css";
 

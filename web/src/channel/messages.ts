@@ -14,6 +14,7 @@ export interface Subscription {
   received_layers: number;
   accepts_sound_only?: true;
   is_sound_only?: true;
+  prefers_sound_only?: true;
   accepts_thinned: true;
   accepts_fallback: true;
   copies?: { id: string; first: number; layers: string };

@@ -1,7 +1,13 @@
 import { Observable } from "./observable";
 
 const STORAGE_KEY = "settings";
-const DEFAULT_SETTINGS = { isMuted: false, isBatterySaverOn: false, isSharingAllowed: true };
+const DEFAULT_SETTINGS = {
+  isMuted: false,
+  isBatterySaverOn: false,
+  isSoundOnly: false,
+  areCaptionsOn: false,
+  isSharingAllowed: true,
+};
 
 type Settings = typeof DEFAULT_SETTINGS;
 

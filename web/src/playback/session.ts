@@ -45,6 +45,8 @@ export interface SessionStatus extends SinkStatus {
   acceptsSoundOnly: boolean;
   isSoundOnly: boolean;
   layerCount: number;
+  /** Undefined until the stream has had a caption. */
+  caption?: string;
 }
 
 /** One viewer watching one name: it joins the channel, the sink, the store and the controls. */
@@ -82,6 +84,7 @@ export class Session implements Subscriber {
   /** No reachable pole stores the next segment, and none can tell where the version ends. */
   #isNextSegmentMissing = false;
   #acceptsSoundOnly = false;
+  #prefersSoundOnly = settings.value.isSoundOnly;
   /** No pole has sent `#rendition`, so it describes the stored copies. */
   #isOpenedFromStore = false;
   /** The browser, not the viewer, has paused the video or frozen the page while it was hidden. */
@@ -136,6 +139,13 @@ export class Session implements Subscriber {
     this.channel.runPolicy();
   }
 
+  setSoundOnly(isSoundOnly: boolean): void {
+    if (isSoundOnly === this.#prefersSoundOnly || this.channel.subscriber !== this) return;
+    this.#prefersSoundOnly = isSoundOnly;
+    if (this.#isFollowingLive && this.#isRunningFeed()) this.#requestLatest(true);
+    else this.#resumePlayback();
+  }
+
   setPaused(isPaused: boolean): void {
     if (!isPaused && this.#sink.pollStatus().hasEnded) this.seekTo(0);
     this.#sink.setPaused(isPaused);
@@ -173,6 +183,7 @@ export class Session implements Subscriber {
       acceptsSoundOnly: this.#acceptsSoundOnly,
       isSoundOnly: this.#rendition?.isSoundOnly ?? false,
       layerCount: this.#layerCounts.get(toSegment(status.position)) ?? 0,
+      caption: this.#sink.captions.takeText(status.position),
     };
   }
 
@@ -197,6 +208,7 @@ export class Session implements Subscriber {
       received_layers: this.#layerCounts.get(nextSegment - 1) ?? 0,
       accepts_sound_only: this.#acceptsSoundOnly || undefined,
       is_sound_only: rendition?.isSoundOnly || undefined,
+      prefers_sound_only: this.#prefersSoundOnly || undefined,
       accepts_thinned: true,
       accepts_fallback: true,
       copies: this.#stored.describeCopies(rendition?.stream, nextSegment),
@@ -544,7 +556,9 @@ export class Session implements Subscriber {
   }
 
   #chooseMaxLayerCount(): number {
-    return settings.value.isBatterySaverOn || document.hidden ? 1 : this.#sink.getMaxLayerCount();
+    return settings.value.isBatterySaverOn || this.#prefersSoundOnly || document.hidden
+      ? 1
+      : this.#sink.getMaxLayerCount();
   }
 
   #getBufferedMs(position: number): number {

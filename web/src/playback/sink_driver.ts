@@ -1,5 +1,6 @@
 import type { Rendition } from "../channel/segment_assembler";
 import { withTimeout } from "../common/async";
+import { CaptionTrack } from "./caption_track";
 import type { MediaSink, SinkFactory, SinkStatus } from "./media_sink";
 
 /** A sink that takes this long over one call, or over one frame that it has, is replaced. */
@@ -12,6 +13,7 @@ const FAILURE_MEMORY_MS = 30_000;
  * and mute survive a replacement.
  */
 export class SinkDriver {
+  readonly captions = new CaptionTrack();
   #sink?: MediaSink;
   #factoryIndex = 0;
   #failedAt = -Infinity;
@@ -106,6 +108,7 @@ export class SinkDriver {
     const generation = this.#generation;
     this.#enqueueCall(async (sink) => {
       const bytes = await body;
+      if (bytes && generation === this.#generation) this.captions.addFragment(bytes);
       if (bytes) await sink.appendSegment(bytes, rate);
       if (generation === this.#generation) this.#isSeeking = false;
     });
@@ -149,6 +152,7 @@ export class SinkDriver {
 
   #discardCalls(): void {
     this.#generation++;
+    this.captions.clear();
     this.#hasEndedEmpty = this.#isRefillQueued = false;
     this.releaseHold();
   }

@@ -25,6 +25,7 @@ function getMessage({
     return "This live feed has ended. Press play to watch it again.";
   }
   if (phase === "playing" && isSoundOnly) {
+    if (settings.value.isSoundOnly) return "Sound only";
     return "Sound only. The picture will come back by itself when there is room.";
   }
   return MESSAGES[phase];
@@ -46,6 +47,11 @@ export function Overlay({ playback }: { playback?: Playback }) {
           </button>
         )}
       </div>
+      {settings.value.areCaptionsOn && status?.caption && (
+        <p class="subtitles" dir="auto">
+          {status.caption}
+        </p>
+      )}
       {isSoundBlocked && (
         <button
           class="button primary sound-prompt"

@@ -18,13 +18,25 @@ const ACTIVE_PHASES = ["loading", "playing", "outage", "refused", "congested"];
 /** An offered replay in one of these gives way to the live feed. */
 const FINAL_PHASES = ["ended", "withdrawn", "not_found", "undecodable"];
 
+function SettingButton(props: { name: keyof typeof settings.value; label: string }) {
+  const isOn = useObservable(settings)[props.name];
+  return (
+    <button
+      class="button"
+      aria-pressed={isOn}
+      onClick={() => updateSettings({ [props.name]: !isOn })}
+    >
+      {props.label}
+    </button>
+  );
+}
+
 function Caption({ status, name }: Playback & { name: string }) {
   const catalog = useObservable(getChannel().catalog);
   // A refused page gets no record with its subscription.
   const stream =
     status.stream ??
     catalog?.stages.streams.concat(catalog.replays.streams).find((entry) => entry.name === name);
-  const { isBatterySaverOn } = useObservable(settings);
   const title = stream && formatTitle(stream);
   // The page's title is the festival's name.
   useEffect(() => {
@@ -36,14 +48,12 @@ function Caption({ status, name }: Playback & { name: string }) {
   return (
     <>
       <h1>{title}</h1>
-      <button
-        class="button"
-        aria-pressed={isBatterySaverOn}
-        onClick={() => updateSettings({ isBatterySaverOn: !isBatterySaverOn })}
-      >
-        Battery saver
-      </button>
+      <SettingButton name="isBatterySaverOn" label="Battery saver" />
       <LayerMeter status={status} />
+      <div class="options">
+        <SettingButton name="isSoundOnly" label="Sound only" />
+        {status.caption !== undefined && <SettingButton name="areCaptionsOn" label="Captions" />}
+      </div>
     </>
   );
 }

@@ -25,7 +25,10 @@ export function useSession(name: string): Playback | undefined {
       if (!isMounted) return;
       const session = new Session(name, getChannel(), sinkFactories);
       const publishStatus = () => setPlayback({ session, status: session.pollStatus() });
-      const removeListener = settings.addListener(({ isMuted }) => session.setMuted(isMuted));
+      const removeListener = settings.addListener(({ isMuted, isSoundOnly }) => {
+        session.setMuted(isMuted);
+        session.setSoundOnly(isSoundOnly);
+      });
       const openingTap = tappedCard.value;
       const removeTapListener = tappedCard.addListener((stream) => {
         if (stream !== openingTap && stream?.name === name && !session.isShowing(stream))

@@ -99,6 +99,10 @@ function ScreenPage() {
   );
 }
 
-updateSettings({ isBatterySaverOn: false });
+updateSettings({
+  isBatterySaverOn: false,
+  isSoundOnly: false,
+  areCaptionsOn: new URLSearchParams(location.search).get("captions") !== "0",
+});
 followLineup();
 render(<ScreenPage />, document.body);

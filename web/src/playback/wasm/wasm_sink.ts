@@ -1,7 +1,7 @@
 import { sleep } from "../../common/async";
 import type { MediaSink, MediaType, SinkStatus } from "../media_sink";
 import { AudioClock } from "./audio_clock";
-import { demuxFragment } from "./mp4_demuxer";
+import { demuxFragment } from "../mp4_demuxer";
 import { stretchTime } from "./time_stretch";
 import { drawImage, WasmDecoder } from "./wasm_decoder";
 
