@@ -106,7 +106,7 @@ def main() -> None:
     parser.add_argument("--watch", type=float, default=40, metavar="SECONDS")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory, Site(Path(directory)) as site:
-        festival = GatewaySite(site, adaptive_delay=True)
+        festival = GatewaySite(site)
         start_clock_camera(site, festival, arguments.preset)
         festival.wait_for_segments(6)
         for _ in range(arguments.taps):

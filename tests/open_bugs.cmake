@@ -44,8 +44,6 @@ set(open_bug_tests
     cell.ResponseQueueTest.NoSegmentPrecedesAWaitingUrgentMessage
     # Routes stay missing for long on a dense site with a busy channel.
     routing.RouteConvergenceTest.DenseSiteConvergesWithin30SecondsOnABusyChannel
-    # On some of eight seeds, two nearly full poles resume under 99% of their viewers within 10 s.
-    promises.CrowdRecoveryTest.TwoNearlyFullPolesResumeAllTheirViewers
     # On a chain that carries 78% of the base layer, some pages are frozen far longer than 22%.
     promises.SpareCapacityTest.OverloadedChainKeepsPagesToItsDeficitOnEverySeed
 )

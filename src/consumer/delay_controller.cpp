@@ -14,30 +14,22 @@ constexpr Duration kMinReserve = 550ms;
 constexpr double kIdleLoad = 0.15;
 /// For each unit of load above kIdleLoad: the growth of the reserve, and of the whole delay.
 constexpr Duration kReservePerLoad = 1330ms;
-constexpr Duration kDelayPerLoad = 3200ms;
+constexpr Duration kDelayPerLoad = 3900ms;
 /// A radio that needs longer for one feed's layers is saturated, whatever the delay.
 constexpr Duration kMaxBurstTime = 1500ms;
 /// The mesh's and the last hop's measured peaks each get this much in addition.
 constexpr Duration kPeakMargin = 300ms;
 /// Layers that take longer are not worth the delay.
-constexpr Duration kMaxLayerTransitTime = 2s;
-/// The time between a base layer's arrival and its playback covers the loss of a pole: 1 s of
-/// missed beacons and a retune. A viewer may start with a little less.
-constexpr Duration kRoamTime = 1500ms;
-constexpr Duration kMinStartBuffer = 1300ms;
-constexpr Duration kInterruptionPenalty = 1s;
+constexpr Duration kMaxLayerTransitTime = 2400ms;
+/// A viewer may start with this much less buffer than a change of pole takes.
+constexpr Duration kMaxStartDeficit = 200ms;
+/// What a stall, and a change of pole with no stall, add to the delay.
+constexpr Duration kStallPenalty = 1s;
+constexpr Duration kRoamPenalty = 200ms;
 /// The reserve's share of the delay that neither the mesh nor the burst needs.
 constexpr double kSpareTimeShare = 0.4;
 /// A first segment plays for at least this long, so that the second can follow in time.
 constexpr Duration kMinFirstPlayTime = 600ms;
-
-/// The margin rises by this share of a stall of up to kMaxCountedStall, and falls by kMarginStep
-/// with each arrival. It therefore settles where a few percent of the arrivals are stalled.
-constexpr double kMarginGain = 0.7;
-constexpr Duration kMaxCountedStall = 1s;
-constexpr Duration kMarginStep = 10ms;
-/// A longer stall is an outage or an overload, which no margin would cover.
-constexpr Duration kMaxMargin = 2s;
 
 Duration multiply_time(Duration time, double factor) {
   return std::chrono::round<Duration>(time * factor);
@@ -54,22 +46,14 @@ Duration DecayingPeak::get_peak(TimePoint now) const {
   return std::max(peak_ - multiply_time(now - recorded_at_, kPeakDecayRate), 0us);
 }
 
-void RoamingMargin::record_arrival(Duration stalled_time, TimePoint now) {
-  if (stalled_time > kMaxMargin) return;
-  const Duration step =
-      multiply_time(std::min(stalled_time, kMaxCountedStall), kMarginGain) - kMarginStep;
-  const Duration margin = std::min(get_margin(now) + step, kMaxMargin);
-  margin_ = {};
-  margin_.record_sample(margin, now);
-}
-
 void DelayController::record_transfer(Duration elapsed, TimePoint now) {
   transfer_time_.record_sample(std::min(elapsed, PlayoutTarget::kMaxReserve), now);
 }
 
-void DelayController::record_interruption(Duration delay, TimePoint now) {
-  interrupted_delay_.record_sample(std::min(delay + kInterruptionPenalty, PlayoutTarget::kMaxDelay),
-                                   now);
+void DelayController::record_interruption(Duration delay, bool has_stalled, TimePoint now) {
+  interrupted_delay_.record_sample(
+      std::min(delay + (has_stalled ? kStallPenalty : kRoamPenalty), PlayoutTarget::kMaxDelay),
+      now);
 }
 
 void DelayController::record_late_layers(Duration delay, TimePoint now) {
@@ -85,24 +69,27 @@ PlayoutTarget DelayController::compute_target(const DeliveryConditions& conditio
   const Duration mesh_time =
       std::max(conditions.transit_time + kPeakMargin,
                std::min(conditions.layer_transit_time, kMaxLayerTransitTime));
-  const Duration last_hop_time = std::max({kMinReserve + queue_time + burst_time,
-                                           kMinReserve + multiply_time(kDelayPerLoad, excess_load),
-                                           transfer_time_.get_peak(now) + kPeakMargin});
+  const Duration last_hop_time =
+      std::max(kMinReserve + queue_time + burst_time, transfer_time_.get_peak(now) + kPeakMargin);
+  // A busy radio carries few enhancement layers, so its allowance counts from the base layer.
+  const Duration busy_time = conditions.transit_time + kPeakMargin + kMinReserve +
+                             multiply_time(kDelayPerLoad, excess_load);
   const unsigned part_count = fixed_delay_ || excess_load > 0 ? 1 : conditions.max_part_count;
   const Duration capture_time = kSegmentDuration / part_count;
+  const Duration roam_reserve = conditions.has_fallback ? 0s : conditions.roam_time - kMinRoamTime;
   const Duration path_delay =
-      capture_time + conditions.roaming_margin +
-      std::max(mesh_time + last_hop_time, conditions.transit_time + kRoamTime);
+      capture_time + std::max(std::max(mesh_time + last_hop_time, busy_time) + roam_reserve,
+                              conditions.transit_time + conditions.roam_time);
   const Duration delay = fixed_delay_.value_or(
       std::min(std::max(path_delay, interrupted_delay_.get_peak(now)), PlayoutTarget::kMaxDelay));
 
   const Duration spare_time =
       std::min(delay, current_delay.value_or(delay)) - capture_time - mesh_time - burst_time;
-  const Duration reserve =
-      std::min(std::max(kMinReserve + queue_time, multiply_time(spare_time, kSpareTimeShare)),
-               PlayoutTarget::kMaxReserve);
+  const Duration reserve = std::min(
+      std::max(kMinReserve + queue_time + roam_reserve, multiply_time(spare_time, kSpareTimeShare)),
+      PlayoutTarget::kMaxReserve);
   const Duration start_delay = capture_time + conditions.transit_time +
-                               std::max(reserve, kMinStartBuffer) + conditions.roaming_margin;
+                               std::max(reserve, conditions.roam_time - kMaxStartDeficit);
   return {.delay = delay,
           .reserve = reserve,
           .burst_time = burst_time,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "consumer/roam_time_estimator.hpp"
 #include "content/playout_target.hpp"
 
 namespace ridgecast {
@@ -25,22 +26,13 @@ struct DeliveryConditions {
   Duration burst_time{};
   /// The share of the access radio's capacity that base layers take, or soon may.
   double load = 0;
-  /// See RoamingMargin.
-  Duration roaming_margin{};
+  /// The buffer that a change of pole takes.
+  Duration roam_time = kMinRoamTime;
+  /// The viewer gets each base layer ahead, so it keeps that buffer while it waits for other
+  /// layers.
+  bool has_fallback = false;
   /// The most parts for each segment that the feed, the mesh and the viewer support now.
   unsigned max_part_count = 1;
-};
-
-/// The delay that all of a pole's viewers need in addition because a change of pole takes long on
-/// this site. It tracks a high quantile of the stalls with which viewers arrive.
-class RoamingMargin {
- public:
-  /// A playing viewer has arrived, and has been frozen for `stalled_time`.
-  void record_arrival(Duration stalled_time, TimePoint now);
-  Duration get_margin(TimePoint now) const { return margin_.get_peak(now); }
-
- private:
-  DecayingPeak margin_;
 };
 
 /// Chooses one live viewer's PlayoutTarget: the capture of a segment, its time in the mesh, and a
@@ -53,9 +45,9 @@ class DelayController {
 
   /// The last hop took `elapsed` for one segment.
   void record_transfer(Duration elapsed, TimePoint now);
-  /// The viewer has stalled or changed poles, and now plays at `delay`. Its target stays there at
-  /// first, since the cause is likely to recur.
-  void record_interruption(Duration delay, TimePoint now);
+  /// The viewer has stalled, or else changed poles, and now plays at `delay`. Its target stays at
+  /// least there at first, since the cause is likely to recur.
+  void record_interruption(Duration delay, bool has_stalled, TimePoint now);
   /// Enhancement layers have come too late for a segment that played at `delay`.
   void record_late_layers(Duration delay, TimePoint now);
   /// The viewer plays at `current_delay`, if it has started.

@@ -32,11 +32,9 @@ struct NodeConfig {
   /// The node cannot open its own store and runs on another. It answers no inventory query, so that
   /// it counts as a silent pole, which may have any video.
   bool has_fallback_store = false;
-  /// Each page gets its own live delay, which has a median of about 4.4 s in place of 6.9 s. It is
-  /// off because a jam or a slow change of pole then freezes more viewers, and a quiet site loses
-  /// over a tenth of its picture. Turn it on where the delay matters more than those. See
-  /// journal/adaptive-delay.md.
-  bool has_adaptive_delay = false;
+  /// Each viewer gets its own live delay. If false, all pages play 6.9 s behind the camera, which
+  /// is the reference for what a short delay costs (journal/adaptive-delay.md).
+  bool has_adaptive_delay = true;
 };
 
 /// The policies that a baseline replaces. An empty function selects Ridgecast's own.

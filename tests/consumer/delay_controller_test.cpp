@@ -30,7 +30,7 @@ TEST(DelayControllerTest, EachMeasurementRaisesTheDelayUpToTheMaximum) {
                                                {.layer_transit_time = 1800ms},
                                                {.layer_transit_time = 800ms, .burst_time = 1s},
                                                {.load = 0.7},
-                                               {.roaming_margin = 1s}}) {
+                                               {.roam_time = 2500ms}}) {
     EXPECT_GT(compute_delay(conditions), 4300ms);
     EXPECT_LT(compute_delay(conditions), 5s);
   }
@@ -42,7 +42,7 @@ TEST(DelayControllerTest, ASlowTransferOrAnInterruptionRaisesTheDelayForAWhile) 
   slow.record_transfer(1500ms, TimePoint{});
   EXPECT_EQ(compute_delay(kIdleConditions, slow), 4600ms);
   DelayController interrupted;
-  interrupted.record_interruption(4s, TimePoint{});
+  interrupted.record_interruption(4s, /*has_stalled=*/true, TimePoint{});
   EXPECT_EQ(compute_delay(kIdleConditions, interrupted), 5s);
   DelayController late;
   late.record_late_layers(4s, TimePoint{});
@@ -59,14 +59,32 @@ TEST(DelayControllerTest, AViewerBelowItsTargetStillHasTimeForEnhancementLayers)
       3600ms);
 }
 
-TEST(RoamingMarginTest, RisesWithStalledArrivalsAndFallsWithTheOthers) {
-  RoamingMargin margin;
-  margin.record_arrival(30s, TimePoint{});
-  EXPECT_EQ(margin.get_margin(TimePoint{}), 0s);
-  for (int index = 0; index < 100; ++index) margin.record_arrival(1s, TimePoint{});
-  EXPECT_EQ(margin.get_margin(TimePoint{}), 2s);
-  for (int index = 0; index < 200; ++index) margin.record_arrival(0s, TimePoint{});
-  EXPECT_EQ(margin.get_margin(TimePoint{}), 0s);
+TEST(DelayControllerTest, ASlowRoamExtendsTheReserveOnlyWithoutAFallback) {
+  DeliveryConditions conditions = kIdleConditions;
+  conditions.roam_time = 2500ms;
+  EXPECT_EQ(DelayController().compute_target(conditions, 4s, {}).reserve, 1550ms);
+  conditions.has_fallback = true;
+  EXPECT_EQ(DelayController().compute_target(conditions, 4s, {}).reserve, 550ms);
+}
+
+TEST(RoamTimeEstimatorTest, OnePhoneCannotRaiseTheEstimate) {
+  RoamTimeEstimator estimator;
+  for (int index = 0; index < 100; ++index) estimator.record_arrival(1, 2s, TimePoint{});
+  EXPECT_EQ(estimator.get_roam_time(TimePoint{}), kMinRoamTime);
+  estimator.record_arrival(2, 400ms, TimePoint{});
+  for (int index = 0; index < 100; ++index) estimator.record_arrival(1, 2s, TimePoint{});
+  EXPECT_EQ(estimator.get_roam_time(TimePoint{}), kMinRoamTime);
+}
+
+TEST(RoamTimeEstimatorTest, FollowsAHighQuantileOfTheRecentOutages) {
+  RoamTimeEstimator estimator;
+  for (const int client : {1, 2}) estimator.record_arrival(client, 30s, TimePoint{});
+  EXPECT_EQ(estimator.get_roam_time(TimePoint{}), kMinRoamTime);
+  for (const int client : {1, 2}) estimator.record_arrival(client, 1200ms, TimePoint{});
+  EXPECT_EQ(estimator.get_roam_time(TimePoint{}), 2700ms);
+  EXPECT_EQ(estimator.get_roam_time(TimePoint{1h}), kMinRoamTime);
+  for (int client = 3; client <= 32; ++client) estimator.record_arrival(client, 0s, TimePoint{});
+  EXPECT_EQ(estimator.get_roam_time(TimePoint{}), kMinRoamTime);
 }
 
 }  // namespace

@@ -70,6 +70,18 @@ TEST_F(PlayerPolicyTest, ARefusedPagePingsAsOftenAsAnIdleOne) {
                                            TimedAction(8000, Action::send_status)));
 }
 
+TEST_F(PlayerPolicyTest, ReportsAnOutageUpToItsLastFailedAttemptUntilThePoleAnswers) {
+  start_playing(1);
+  const std::vector<TimedAction> actions = run_until(3000);
+  const auto ping = std::ranges::find(actions, Action::send_status, &TimedAction::second);
+  const TimedAction failed_attempt = actions.at(actions.size() - 2);
+  ASSERT_EQ(failed_attempt.second, Action::open_connection);
+  policy.on_connection_opened(now);
+  EXPECT_EQ(policy.get_status(now).outage_time, failed_attempt.first - ping->first);
+  policy.on_message(now);
+  EXPECT_EQ(policy.get_status(now).outage_time, 0);
+}
+
 TEST_F(PlayerPolicyTest, PlaysAFallbackJustBeforeItsBufferRunsOut) {
   start_playing(1);
   policy.on_fallback(1);

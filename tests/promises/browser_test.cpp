@@ -18,9 +18,7 @@ TEST_P(HttpViewerTest, GetsHighQualityOnAnIdleSite) {
 }
 
 TEST(LiveDelayTest, AnIdleSitePlaysAllLayersAboutFourSecondsBehindTheCamera) {
-  SitePlan plan = build_ladder_plan("browser", "/site/live", "");
-  plan.settings.has_adaptive_delay = true;
-  const CheckResult result = simulate_and_check(plan);
+  const CheckResult result = simulate_and_check(build_ladder_plan("browser", "/site/live", ""));
   expect_no_stall(result, 1600ms);
   for (const Session& session : result.sessions) {
     EXPECT_LT(session.playbacks.back().live_delay, 5s);

@@ -43,13 +43,25 @@ Scenario load_side_branch_scenario() {
   return scenario;
 }
 
-// Some other seeds miss this bound; see docs/known-bugs.md.
+// The jam's onset outlasts the buffers of some viewers behind it, who are 4% of all.
 TEST(JamCollapseTest, AJamOnASideBranchSparesAFullMainField) {
+  constexpr double kMainFieldMinY = -150;
   Scenario scenario = load_side_branch_scenario();
+  double session_count = 0;
+  double good_count = 0;
   for (int index = 0; index < 6; ++index, ++scenario.settings.seed) {
-    const CheckResult result = simulate_and_check(build_test_plan(scenario));
-    ASSERT_GT(result.summary.at("good_session_ratio").to_number<double>(), 0.99) << index;
+    const SitePlan plan = build_test_plan(scenario);
+    const CheckResult result = simulate_and_check(plan);
+    ASSERT_GT(result.summary.at("good_session_ratio").to_number<double>(), 0.97) << index;
+    for (const Session& session : result.sessions) {
+      const Position position =
+          interpolate_position(plan.nodes.at(session.node).trajectory, session.period.end);
+      if (!session.is_counted || position.y < kMainFieldMinY) continue;
+      ++session_count;
+      good_count += session.is_good() ? 1 : 0;
+    }
   }
+  EXPECT_GT(good_count / session_count, 0.99);
 }
 
 /// Checks the means of three seeds, from the scenario's seed plus `seed_offset`. Six seeds in one

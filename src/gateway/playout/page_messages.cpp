@@ -101,6 +101,7 @@ PageMessage read_page_message(const Json& json) {
                                                      player::kDefaultSegment, kMaxSegmentNumber));
   status.buffered_time = static_cast<double>(read_number(json, "buffer_ms", 0, 0, kMaxReportedMs));
   status.waited_time = static_cast<double>(read_number(json, "waited_ms", 0, 0, kMaxReportedMs));
+  status.outage_time = static_cast<double>(read_number(json, "outage_ms", 0, 0, kMaxReportedMs));
   if (json.contains("watch")) message.subscription = read_subscription(json["watch"]);
   if (json.contains("catalog")) message.catalog_tag = json["catalog"].get<std::string>();
   if (json.contains("session")) message.session = read_outcome(json["session"]);
@@ -130,6 +131,7 @@ std::string encode_page_message(const PageMessage& message) {
                  {"waited_ms", std::lround(status.waited_time)}});
     if (message.session) json["session"] = write_outcome(*message.session);
   }
+  if (status.outage_time > 0) json["outage_ms"] = std::lround(status.outage_time);
   for (const auto& [name, outcome] : message.ended_sessions)
     json["ended"].push_back(Json::array({name, write_outcome(outcome)}));
   if (message.subscription) json["watch"] = write_subscription(*message.subscription);

@@ -79,9 +79,11 @@ void PageSession::on_text(std::string_view text) {
   if (needs_answer) asked_at_ = now;
   if (!client_) return;
   context.cell->record_page(*client_, /*is_waiting=*/!is_inactive);
-  if (!was_watching &&
-      (state_ == player::ViewerState::playing || state_ == player::ViewerState::stalled))
-    context.roaming_margin.record_arrival(from_milliseconds(message->status.waited_time), now);
+  const bool has_resumed = !was_watching && (state_ == player::ViewerState::playing ||
+                                             state_ == player::ViewerState::stalled);
+  if (has_resumed || message->status.outage_time > 0)
+    context.roam_times.record_arrival(static_cast<std::uint64_t>(client_->id),
+                                      from_milliseconds(message->status.outage_time), now);
   if (!was_watching && from_milliseconds(message->status.waited_time) > kSegmentDuration)
     context.cell->record_stalled_page(*client_);
   // A page that has just stopped watching is about to tap something else.
@@ -151,7 +153,7 @@ PageService::PageService(Node& node, PlayerService& players,
                players,
                node.get_cell(),
                std::bind_front(is_reachable, std::ref(node)),
-               roaming_margin_,
+               roam_times_,
                fixed_live_delay},
       // The other pages get the change with their next message or timer, which spreads its airtime.
       catalog_(context_.environment.scheduler, node.get_directory(), context_.is_reachable,

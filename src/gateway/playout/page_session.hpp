@@ -77,7 +77,7 @@ class PageService {
   void check_catalog();
 
   Node& node_;
-  RoamingMargin roaming_margin_;
+  RoamTimeEstimator roam_times_;
   PageContext context_;
   CatalogFeed catalog_;
   WaiterList<PageSession> sessions_;

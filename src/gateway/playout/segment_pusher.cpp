@@ -38,7 +38,10 @@ SegmentPusher::SegmentPusher(const PageContext& context, PageLink& link,
 void SegmentPusher::update_status(const player::PlayerStatus& status) {
   state_ = status.state;
   reported_at_ = now();
-  is_interrupted_ |= state_ == ViewerState::stalled;
+  own_roam_time_ =
+      std::max(own_roam_time_, compute_roam_time(from_milliseconds(status.outage_time)));
+  has_stalled_ |= state_ == ViewerState::stalled;
+  is_interrupted_ |= has_stalled_;
   cursor_.set_pause_time(state_ == ViewerState::paused ? std::optional(now()) : std::nullopt);
   timer_.start_after(0s);
   // Segments are on their way that the page has not seen, and perhaps a jump.

@@ -23,7 +23,7 @@ struct PageContext {
   /// Null if there is no access radio.
   cell::Cell* cell;
   std::function<bool(NodeId)> is_reachable;
-  RoamingMargin& roaming_margin;
+  RoamTimeEstimator& roam_times;
   /// If it is set, every live page starts and stays at this delay, whatever it must fetch for that.
   std::optional<Duration> fixed_live_delay;
 };
@@ -85,6 +85,9 @@ class SegmentPusher {
   /// Returns the load of the page's access radio, or 0 if it has none.
   double get_load() const;
   bool is_radio_idle() const;
+  Duration get_roam_time() const;
+  /// Returns true if the page accepts fallbacks, and its radio has the airtime for them.
+  bool can_send_fallback() const;
   /// Sends the base layer of the requested segment ahead, once the page's buffer no longer covers a
   /// change of pole.
   void check_fallback();
@@ -143,6 +146,9 @@ class SegmentPusher {
   /// The page has stalled or come from another connection, which `delay_controller_` has yet to
   /// learn.
   bool is_interrupted_ = false;
+  bool has_stalled_ = false;
+  /// What this page's own change of pole took.
+  Duration own_roam_time_{};
   TimePoint reported_at_;
   TimePoint sent_at_ = TimePoint::min();
   std::optional<ErrorCode> error_;

@@ -16,7 +16,8 @@ void SegmentPusher::find_live_edge() {
 
 void SegmentPusher::update_target() {
   if (is_following_live() && cursor_.has_position() && std::exchange(is_interrupted_, false))
-    delay_controller_.record_interruption(compute_live_delay(), now());
+    delay_controller_.record_interruption(compute_live_delay(), std::exchange(has_stalled_, false),
+                                          now());
   const LivePath path = context_.transport.get_live_path(stream_->id);
   if (!is_fast_path(path)) return cursor_.set_target({});
   cursor_.set_target(delay_controller_.compute_target(
@@ -27,7 +28,8 @@ void SegmentPusher::update_target() {
            client_ ? context_.players.estimate_burst_time({stream_->id, cursor_.get_next_segment()})
                    : 0s,
        .load = client_ ? context_.cell->forecast_load() : 0,
-       .roaming_margin = context_.roaming_margin.get_margin(now())},
+       .roam_time = get_roam_time(),
+       .has_fallback = can_send_fallback()},
       is_following_live() && cursor_.has_started() ? std::optional(compute_live_delay())
                                                    : std::nullopt,
       now()));
@@ -52,15 +54,23 @@ double SegmentPusher::get_load() const { return client_ ? context_.cell->get_loa
 
 bool SegmentPusher::is_radio_idle() const { return client_ && get_load() < kTuning.idle_load; }
 
+Duration SegmentPusher::get_roam_time() const {
+  return std::max(own_roam_time_, context_.roam_times.get_roam_time(now()));
+}
+
+bool SegmentPusher::can_send_fallback() const {
+  return client_ && subscription_.accepts_fallback && !subscription_.is_sound_only &&
+         get_load() < kTuning.fallback_load;
+}
+
 void SegmentPusher::check_fallback() {
-  if (fallback_ || is_request_answered_ || !client_ || !subscription_.accepts_fallback ||
-      subscription_.is_sound_only || !is_following_live() || !cursor_.has_started() ||
-      cursor_.is_jump() || subscription_.revision != stream_->revision ||
+  if (fallback_ || is_request_answered_ || !can_send_fallback() || !is_following_live() ||
+      !cursor_.has_started() || cursor_.is_jump() || subscription_.revision != stream_->revision ||
       get_buffered_time() < get_target().get_enhancement_reserve() + cell::kTuning.window_time)
     return;
-  if (const Duration excess = get_buffered_time() - kTuning.fallback_buffer; excess > 0s)
+  if (const Duration excess = get_buffered_time() - get_roam_time() - kTuning.fallback_lead;
+      excess > 0s)
     return timer_.start_no_later_than(now() + excess);
-  if (get_load() >= kTuning.fallback_load) return;
   std::optional<Segment> segment =
       context_.players.find_base_layer({stream_->id, cursor_.get_next_segment()});
   if (!segment) return timer_.start_no_later_than(now() + cell::kTuning.window_time / 2);
@@ -97,8 +107,7 @@ SegmentNumber SegmentPusher::skip_uncached_segments(const LiveFeed& feed, Segmen
   // A page can hold a newer segment until it is old enough, but only for kMaxStartTime.
   const TimePoint max_capture_time =
       now() + from_milliseconds(player::kMaxStartTime) - cursor_.get_target().min_delay;
-  const bool is_delay_raised =
-      context_.fixed_live_delay || context_.roaming_margin.get_margin(now()) > 0s;
+  const bool is_delay_raised = context_.fixed_live_delay || get_roam_time() > kMinRoamTime;
   while (segment < edge && segment != predicted_segment_ &&
          (!is_delay_raised || feed.get_capture_time(segment + 1) <= max_capture_time) &&
          context_.transport.get_cached_layer_count({stream_->id, segment}) == 0)

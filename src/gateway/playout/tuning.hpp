@@ -27,10 +27,10 @@ struct Tuning {
 
   /// Below this load, a page may ping early.
   double idle_load = 0.3;
-  /// Below this load, a page whose buffer falls to `fallback_buffer` while its next segment waits
-  /// for enhancement layers gets the base layer ahead.
-  double fallback_load = 0.2;
-  Duration fallback_buffer = 1600ms;
+  /// Below this load, a page whose next segment waits for enhancement layers gets the base layer
+  /// ahead, `fallback_lead` before its buffer falls to what a change of pole takes.
+  double fallback_load = 0.4;
+  Duration fallback_lead = 100ms;
   /// A feed's layers are expected this long after their publication until that has been measured,
   /// and then this many mean deviations after their mean.
   Duration default_layer_transit_time = 1100ms;

@@ -17,7 +17,7 @@ struct EmulationSettings {
   std::size_t cache_bytes = 0;
   std::uint64_t custody_bytes = 0;
   std::size_t pending_limit = 0;
-  bool has_adaptive_delay = false;
+  bool has_adaptive_delay = true;
   std::string fault_socket;  ///< Relative to the node's directory.
   std::string multicast_releases_path;
   /// The gateway serves crowd processes, whose addresses are those of site_addresses.hpp.

@@ -131,7 +131,7 @@ struct SiteSettings {
   /// A simulated pole's CPU, in percent of the reference core; 0 is unlimited.
   double relay_cpu_percent = 0;
   /// See NodeConfig::has_adaptive_delay.
-  bool has_adaptive_delay = false;
+  bool has_adaptive_delay = true;
   std::vector<std::uint32_t> layer_kbps{300, 450, 750, 1500};
   /// `cdn` only: element N is the single-layer rate that looks as good as layers 0 to N. It has as
   /// many elements as `layer_kbps`.

@@ -224,7 +224,8 @@ export class Channel {
     const catalog = this.#hasSentCatalogTag ? undefined : (this.catalog.value?.tag ?? "");
     this.#hasSentCatalogTag = true;
     const ended = this.reporter.takeEndedSessions(now);
-    this.#socket?.send(JSON.stringify({ state, ...playback, ended, catalog }));
+    const outageMs = Math.round(policy.getOutageTime()) || undefined;
+    this.#socket?.send(JSON.stringify({ state, ...playback, ended, catalog, outage_ms: outageMs }));
   }
 }
 

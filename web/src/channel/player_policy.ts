@@ -54,6 +54,7 @@ export interface PlayerPolicy {
   getNextSegment(): number;
   getBufferedTime(now: number): number;
   getWaitedTime(now: number): number;
+  getOutageTime(): number;
   // See src/player/session_meter.hpp.
   getSessionNumber(): number;
   takeEndedNumber(): number;
