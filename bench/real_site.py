@@ -227,12 +227,18 @@ def main() -> None:
         help="browsers; each stands at the pole nearest to one camera, and watches the next",
     )
     parser.add_argument("--start-s", type=float, default=50, help="when the measurements start")
+    parser.add_argument(
+        "--poll-idle", action="store_true", help="keep the host's idle cores awake; needs root"
+    )
     options, other_arguments = parser.parse_known_args()
     scenario = tomllib.loads(options.scenario.read_text(encoding="utf-8-sig"))
     cameras = [camera for camera in scenario.get("cameras", []) if "position" in camera]
     if options.chromium > 0 and not cameras:
         parser.error("--chromium needs a camera that has a position")
 
+    if options.poll_idle:
+        # The request lasts until this process ends.
+        os.write(os.open("/dev/cpu_dma_latency", os.O_WRONLY), bytes(4))
     command = [BIN / "ridgecast", "emulate", options.scenario, "--output", options.output]
     with subprocess.Popen([*command, "--real-gateways", *other_arguments]) as emulator:
         poles = wait_for_poles(emulator, options.output)

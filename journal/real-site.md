@@ -99,3 +99,8 @@ The first four rows are 60 or 75 s of seed 11 on one machine, one run each. A sh
 
 **What stands in the way of a valid run** is the host, not the model: the backbone's thread is idle for 45% of the time, and frames reach it within 5 to 8 ms at the 99th percentile. The late direction is towards the daemons, which wait for a core.
 A host with dedicated cores, or about 48 shared ones, is the next trial.
+
+## Where the lag arises
+
+**The question for a borrowed host.** On an idle host of 32 cores, is the p99 lag the wait for a core, the wake-up of a halted virtual CPU, or the lock of the one queueing discipline that all access links share?
+The development machine has a load of 100, so it cannot tell. One host, runs of 60 s under a profiler with each cause removed in turn, and then two runs of 15 minutes.

@@ -1,6 +1,5 @@
 #include "testbed/crowd/phone_link.hpp"
 
-#include <linux/filter.h>
 #include <netinet/tcp.h>
 
 #include <boost/asio/ip/tcp.hpp>
@@ -26,10 +25,9 @@ constexpr Duration kAbandonedSocketLifetime = 35s;
 
 /// While `is_silent`, the socket `descriptor` drops each packet before TCP can acknowledge it.
 void set_silence(int descriptor, bool is_silent) {
-  sock_filter drop_packet = BPF_STMT(BPF_RET | BPF_K, 0);
-  const sock_fprog program{1, &drop_packet};
-  setsockopt(descriptor, SOL_SOCKET, is_silent ? SO_ATTACH_FILTER : SO_DETACH_FILTER, &program,
-             sizeof program);
+  // A socket filter would do too, but compiling one interrupts every core.
+  const int min_ttl = is_silent ? 255 : 0;
+  setsockopt(descriptor, IPPROTO_IP, IP_MINTTL, &min_ttl, sizeof min_ttl);
 }
 
 Duration read_time_since_last_data(int descriptor) {

@@ -6,7 +6,7 @@
 namespace ridgecast::testbed {
 namespace {
 
-constexpr std::size_t kMaxRecentBytes = 64 << 20;
+constexpr std::size_t kMaxRecentBytes = 32 << 20;
 
 Bytes rebuild_file(const std::vector<Slices>& parts, const Buffer& manifest, SegmentNumber number) {
   std::vector<Bytes> payloads;

@@ -15,28 +15,44 @@ namespace {
 /// HTB rejects a rate of 0.
 constexpr double kMinAccessMbps = 0.01;
 
+std::string format_device_name(NodeIndex pole) { return fmt::format("access{}", pole); }
+
 /// A pole has one HTB class, which has one child for each access category.
-std::string format_pole_commands(NodeIndex pole, double mbps, bool is_new) {
-  const std::string_view verb = is_new ? "add" : "change";
-  const std::string limit = fmt::format("ceil {:.0f}kbit cburst 64k quantum 60000",
-                                        1000 * std::max(mbps, kMinAccessMbps));
-  const std::size_t parent = (pole + 1) * (kAccessCategoryCount + 1);
-  std::string text =
-      fmt::format("class {} dev lo parent 1: classid 1:{:x} htb rate {:.0f}kbit burst 64k {}\n",
-                  verb, parent, 1000 * std::max(mbps, kMinAccessMbps), limit);
-  const boost::asio::ip::address_v4 address = to_ip_address(pole);
+std::string format_class_commands(NodeIndex pole, double mbps, std::string_view verb) {
+  const std::string prefix = fmt::format("class {} dev {}", verb, format_device_name(pole));
+  const double kbps = 1000 * std::max(mbps, kMinAccessMbps);
+  const std::string limit = fmt::format("ceil {:.0f}kbit cburst 64k quantum 60000", kbps);
+  std::string text = fmt::format("{} parent 1: classid 1:10 htb rate {:.0f}kbit burst 64k {}\n",
+                                 prefix, kbps, limit);
   for (std::size_t category = 0; category < kAccessCategoryCount; ++category) {
-    const std::size_t child = parent + 1 + category;
-    text += fmt::format("class {} dev lo parent 1:{:x} classid 1:{:x} htb rate 1kbit prio {} {}\n",
-                        verb, parent, child, category, limit);
-    if (!is_new) continue;
-    text += fmt::format(
-        "filter add dev lo parent 1: prio 1 protocol ip u32 ht 2:{:x}: match ip src {}/32 "
-        "match ip tos {:#x} 0xfc flowid 1:{:x}\n",
-        address.to_bytes().back(), address.to_string(),
-        get_traffic_class(static_cast<AccessCategory>(category)), child);
+    text += fmt::format("{} parent 1:10 classid 1:{} htb rate 1kbit prio {} {}\n", prefix,
+                        category + 1, category, limit);
   }
   return text;
+}
+
+/// Each pole's packets take a detour through a device of its own. Under the lock of one queueing
+/// discipline, a daemon that sent a packet would also deliver those of all the others.
+std::string format_setup_commands(NodeIndex pole, double mbps) {
+  const std::string device = format_device_name(pole);
+  std::string text = fmt::format("qdisc add dev {} root handle 1: htb\n", device) +
+                     format_class_commands(pole, mbps, "add");
+  for (std::size_t category = 0; category < kAccessCategoryCount; ++category) {
+    text += fmt::format(
+        "filter add dev {} parent 1: prio 1 protocol ip u32 match ip tos {:#x} 0xfc flowid 1:{}\n",
+        device, get_traffic_class(static_cast<AccessCategory>(category)), category + 1);
+  }
+  const boost::asio::ip::address_v4 address = to_ip_address(pole);
+  return text + fmt::format(
+                    "filter add dev lo egress prio 1 protocol ip u32 ht 3:{:x}: match ip src {}/32 "
+                    "action mirred egress redirect dev {}\n",
+                    address.to_bytes().back(), address.to_string(), device);
+}
+
+void run_script(const std::string& tool, const std::string& script,
+                const std::filesystem::path& script_path) {
+  write_text_file(script_path, script);
+  run_network_tool({tool, "-batch", script_path});
 }
 
 }  // namespace
@@ -73,23 +89,28 @@ void enter_site_namespace(const RadioSettings& access) {
   run_network_tool({"ip", "link", "set", "lo", "up", "mtu", std::to_string(access.mtu),
                     "gso_max_segs", std::to_string(access.aggregation_frames)});
   run_network_tool({"ip", "address", "add", kSiteSubnet, "dev", "lo"});
+  // The access links add their filters to it, and the tunnel between hosts its own.
+  run_network_tool({"tc", "qdisc", "add", "dev", "lo", "clsact"});
 }
 
 void limit_access_links(const std::map<NodeIndex, double>& mbps_by_pole, bool is_new,
                         const std::filesystem::path& script_path) {
   std::string script;
   if (is_new) {
+    for (const auto& [pole, mbps] : mbps_by_pole)
+      script += fmt::format("link add {} up txqueuelen 1000 type ifb\n", format_device_name(pole));
+    run_script("ip", script, script_path);
     // The filters are in a hash table, by the last byte of the source address.
     script = fmt::format(
-        "qdisc add dev lo root handle 1: htb direct_qlen 100000\n"
-        "filter add dev lo parent 1: prio 1 handle 2: protocol ip u32 divisor 256\n"
-        "filter add dev lo parent 1: prio 1 protocol ip u32 match ip src {} "
-        "hashkey mask 0xff at 12 link 2:\n",
+        "filter add dev lo egress prio 1 handle 3: protocol ip u32 divisor 256\n"
+        "filter add dev lo egress prio 1 protocol ip u32 match ip src {} "
+        "hashkey mask 0xff at 12 link 3:\n",
         kSiteSubnet);
   }
-  for (const auto& [pole, mbps] : mbps_by_pole) script += format_pole_commands(pole, mbps, is_new);
-  write_text_file(script_path, script);
-  run_network_tool({"tc", "-batch", script_path});
+  for (const auto& [pole, mbps] : mbps_by_pole)
+    script +=
+        is_new ? format_setup_commands(pole, mbps) : format_class_commands(pole, mbps, "change");
+  run_script("tc", script, script_path);
 }
 
 }  // namespace ridgecast::testbed

@@ -1,5 +1,7 @@
 #include "testbed/emulator/backbone_thread.hpp"
 
+#include "testbed/emulator/host_limits.hpp"
+
 namespace ridgecast::testbed {
 namespace {
 
@@ -25,6 +27,7 @@ BackboneThread::BackboneThread(const EmulatorContext& context, SiteHosts& hosts)
 void BackboneThread::start_thread(TimePoint run_start) {
   thread_ = std::jthread([this, run_start](const std::stop_token& stop) {
     pthread_setname_np(pthread_self(), "backbone");
+    const RealTimePriority priority;
     output_.capture_error([&] {
       while (!stop.stop_requested()) run_tick(run_start);
     });

@@ -11,7 +11,7 @@ namespace ridgecast::testbed {
 class CoreGroups {
  public:
   /// A `group_count` of 0 selects a count for `node_count`.
-  CoreGroups(std::size_t group_count, std::size_t node_count);
+  CoreGroups(std::size_t group_count, std::size_t node_count, bool has_real_gateways);
 
   std::size_t get_group_count() const { return core_sets_.size(); }
   std::size_t get_group(NodeIndex node) const { return node % get_group_count(); }

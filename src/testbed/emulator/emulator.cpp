@@ -1,5 +1,7 @@
 #include "testbed/emulator/emulator.hpp"
 
+#include <sys/prctl.h>
+
 #include <boost/asio/signal_set.hpp>
 
 #include "baselines/baselines.hpp"
@@ -114,6 +116,7 @@ class Emulation final : SiteRun {
   EventBuffer history_;
   LagHistogram notification_lag_;
   std::map<std::int64_t, LagHistogram> period_lags_;  ///< The same, by kLagPeriod.
+  std::map<std::int64_t, LagHistogram> period_crowd_lags_;
   Duration longest_crowd_stall_{};
 };
 
@@ -193,6 +196,7 @@ std::vector<Submission> Emulation::collect_output() {
   for (const auto& [index, report] : output.crowd_reports) {
     crowd_->add_report(report);
     longest_crowd_stall_ = std::max(longest_crowd_stall_, report.lateness);
+    period_crowd_lags_[media_.get_model_time() / kLagPeriod].add_sample(report.lateness);
     silences_[index] = 0s;
   }
   audit_traced_frames(get_auditor(), output.traced_frames, history_);
@@ -233,6 +237,9 @@ void Emulation::send_statistics() {
 void Emulation::run_to_end() {
   start_all_processes();
   if (crowd_) crowd_->update_links();
+  // The other threads wait for the locks that this one holds.
+  std::optional<RealTimePriority> priority;
+  if (backbone_) priority.emplace();
   while (!get_director().is_finished()) {
     const Duration end = std::min(media_.wait_for_tick(run_start_), get_next_control_time());
     media_.run_until(end, collect_output());
@@ -244,6 +251,7 @@ void Emulation::run_to_end() {
     check_silences();
     loop_.get_io_context().poll();
   }
+  priority.reset();
   while (check_silences() > kMaxFinalSilence) {
     loop_.get_io_context().run_for(kStartupPollPeriod);
     collect_output();
@@ -255,13 +263,13 @@ void Emulation::write_results() {
   RunOutcome outcome{.driver = "emulate",
                      .process_count = process_count_,
                      .longest_stall = std::max(media_.get_longest_stall(), longest_crowd_stall_)};
-  std::string lag_text = "direction,from_s,p50_ms,p90_ms,p99_ms\n";
+  std::string lag_text = "direction,from_s,p50_ms,p90_ms,p99_ms,max_ms\n";
   const auto add_lag = [&](std::string_view direction, const LagHistogram& lag,
                            std::optional<Duration> period_start = {}) {
     if (!period_start) outcome.lag_p99 = std::max(outcome.lag_p99, lag.get_p99());
     lag_text +=
         fmt::format("{},{}", direction, period_start ? std::to_string(*period_start / 1s) : "");
-    for (const unsigned percent : {50, 90, 99})
+    for (const unsigned percent : {50, 90, 99, 100})
       lag_text += fmt::format(",{:.2f}", 1000 * to_seconds(lag.get_percentile(percent)));
     lag_text += '\n';
   };
@@ -272,12 +280,16 @@ void Emulation::write_results() {
     backbone_->stop_thread();
     const RealTimeMedia& media = backbone_->get_media();
     add_lag("to_backbone_model", media.get_lag());
+    add_lag("from_backbone_model", media.get_output_lag());
     outcome.longest_stall = std::max(*outcome.longest_stall, media.get_longest_stall());
     backbone_airtime = backbone_->sum_ledgers();
   }
-  for (const auto& [period, lag] : period_lags_) add_lag("to_daemons", lag, period * kLagPeriod);
-  write_text_file(output_directory_ / "lag.csv", lag_text);
   const HostResult result = hosts_.finish_run();  // Workers use the auditor, which is read next.
+  if (local_host_) add_lag("to_sockets", local_host_->get_socket_lag());
+  for (const auto& [period, lag] : period_lags_) add_lag("to_daemons", lag, period * kLagPeriod);
+  for (const auto& [period, lag] : period_crowd_lags_)
+    add_lag("in_crowds", lag, period * kLagPeriod);
+  write_text_file(output_directory_ / "lag.csv", lag_text);
   outcome.host_drop_count = result.drop_count;
   outcome.longest_stall = std::max(*outcome.longest_stall, result.longest_stall);
   finish_run(outcome, std::move(backbone_airtime));
@@ -325,6 +337,8 @@ void run_emulation(const SitePlan& plan, const RunOptions& options,
   const std::vector<ProcessSpec> processes =
       list_processes(plan, options.output_directory, emulator_options);
   reserve_host_resources(count_programs(processes, emulator_options.host_index));
+  // Clearing a huge page stalls its thread for milliseconds. The processes inherit this setting.
+  prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
   // Real browsers compare publication times with their own clocks.
   SitePlan dated_plan = plan;
   dated_plan.wall_clock_start = read_wall_clock();

@@ -1,5 +1,6 @@
 #include "testbed/emulator/host_limits.hpp"
 
+#include <sched.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -33,6 +34,16 @@ void reserve_host_resources(std::size_t daemon_count) {
   open_files.rlim_cur = open_files.rlim_max;
   setrlimit(RLIMIT_NOFILE, &open_files);
   check_limit(daemon_count, open_files.rlim_cur / kDescriptorsPerDaemon, "limit on open files");
+}
+
+RealTimePriority::RealTimePriority() : previous_policy_(sched_getscheduler(0)) {
+  const sched_param parameters{.sched_priority = 1};
+  sched_setscheduler(0, SCHED_FIFO | SCHED_RESET_ON_FORK, &parameters);
+}
+
+RealTimePriority::~RealTimePriority() {
+  const sched_param parameters{};
+  sched_setscheduler(0, previous_policy_, &parameters);
 }
 
 }  // namespace ridgecast::testbed

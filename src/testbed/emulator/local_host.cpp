@@ -12,7 +12,8 @@ LocalHost::LocalHost(const EmulatorContext& context, const SiteNetwork& network,
                      const RunOptions& options, const EmulatorOptions& emulator_options)
     : processes_(context.processes),
       rate_script_path_(options.output_directory / "access-links.tc"),
-      cores_(options.thread_count, count_programs(processes_, emulator_options.host_index)),
+      cores_(options.thread_count, count_programs(processes_, emulator_options.host_index),
+             emulator_options.has_real_gateways),
       multicast_releases_(context.plan.nodes.size()),
       supervisor_(processes_, emulator_options.has_real_gateways ? nullptr : &cores_,
                   context.output) {
@@ -45,6 +46,7 @@ void LocalHost::apply_action(ProcessIndex index, ProcessAction action, Duration 
 }
 
 void LocalHost::start_run(TimePoint run_start) {
+  run_start_ = run_start;
   ByteWriter(run_start_message_).write_integer(run_start.time_since_epoch().count());
   for (const ProcessIndex index : started_processes_) send_bytes({{index, run_start_message_}});
 }
@@ -71,7 +73,8 @@ void LocalHost::send_notifications(std::vector<Notification> notifications) {
     by_group[cores_.get_group(notification.node)].push_back(std::move(notification));
   }
   for (std::size_t group = 0; group < workers_.size(); ++group) {
-    if (!by_group[group].empty()) workers_[group].send_notifications(std::move(by_group[group]));
+    if (!by_group[group].empty())
+      workers_[group].send_notifications(std::move(by_group[group]), run_start_);
   }
 }
 
@@ -86,7 +89,10 @@ bool LocalHost::try_release_multicast(const Notification& notification) {
 
 HostResult LocalHost::finish_run() {
   HostResult result;
-  for (const SocketWorker& worker : workers_) result.drop_count += worker.get_drop_count();
+  for (SocketWorker& worker : workers_) {
+    socket_lag_.add_counts(worker.stop_thread().encode_counts());
+    result.drop_count += worker.get_drop_count();
+  }
   workers_.clear();
   return result;
 }

@@ -25,6 +25,8 @@ class LocalHost final : public SiteHosts {
   void send_notifications(std::vector<Notification> notifications) override;
   HostResult finish_run() override;
 
+  /// From when a notification was due until a worker got it. It is empty before finish_run().
+  const LagHistogram& get_socket_lag() const { return socket_lag_; }
   /// Throws, with its log, if one of `exited_processes` was not killed by a fault.
   void check_exits(const std::vector<ProcessIndex>& exited_processes) const;
 
@@ -38,7 +40,9 @@ class LocalHost final : public SiteHosts {
   CoreGroups cores_;
   MulticastReleases multicast_releases_;
   std::set<ProcessIndex> started_processes_;  ///< Without those that a fault has killed.
-  Bytes run_start_message_;                   ///< Empty until the run starts.
+  TimePoint run_start_;
+  LagHistogram socket_lag_;
+  Bytes run_start_message_;  ///< Empty until the run starts.
   std::deque<SocketWorker> workers_;
   ProcessSupervisor supervisor_;
 };

@@ -35,7 +35,7 @@ int open_tunnel_device() {
 std::string format_redirection(const EmulatorContext& context, std::size_t own_host) {
   const std::string filter = "filter add dev lo ingress protocol ip";
   std::string script = fmt::format(
-      "qdisc add dev lo clsact\n{0} prio 1 handle 2: u32 divisor 256\n"
+      "{0} prio 1 handle 2: u32 divisor 256\n"
       "{0} prio 1 u32 match ip dst {1} hashkey mask 0xff at 16 link 2:\n"
       "{0} prio 2 u32 match ip dst {1} action mirred egress redirect dev {2}\n",
       filter, kNodeSubnet, kTunnelDevice);

@@ -5,8 +5,8 @@
 namespace ridgecast::testbed {
 namespace {
 
-/// A page has up to three sockets, and a few that it has left at other poles.
-constexpr std::size_t kMaxPagesPerCrowd = 1250;
+/// In the burst after a publication, four times as many pages need more than one core.
+constexpr std::size_t kMaxPagesPerCrowd = 320;
 /// The CPU time of this many viewers is about that of a pole with none.
 constexpr double kViewersPerPole = 60;
 

@@ -58,9 +58,8 @@ SchedulingAttributes select_scheduling(const ProcessSpec& process, bool is_pinne
   const int own_nice = getpriority(PRIO_PROCESS, 0);
   // A batch process does not preempt the SocketWorker that wakes it.
   if (is_pinned) return {.policy = SCHED_BATCH, .nice = own_nice};
-  // Every frame passes the emulator's threads. A crowd needs more CPU time than any daemon, but its
-  // sockets buffer what it has not read (journal/real-site.md).
-  if (!process.pages.empty()) return {.policy = SCHED_BATCH, .nice = own_nice + 8};
+  // A crowd needs more CPU time than any daemon, but no short latency (journal/real-site.md).
+  if (!process.pages.empty()) return {.policy = SCHED_BATCH, .nice = own_nice};
   return {.nice = own_nice + 10, .time_slice_ns = 500'000};
 }
 

@@ -7,6 +7,8 @@ namespace {
 
 /// The pause between runs of the media. A daemon is woken at most once for each.
 constexpr Duration kTickPeriod = 400us;
+/// With real gateways, the wake-ups of that period would take the CPU time that the bursts need.
+constexpr Duration kRealGatewayTickPeriod = 700us;
 
 /// Removes the elements whose `time` is before `end`, and returns them in order.
 template <typename Element>
@@ -26,7 +28,8 @@ std::vector<Element> take_elements_before(std::vector<Element>& elements, Durati
 Duration RealTimeMedia::wait_for_tick(TimePoint run_start) {
   run_start_ = run_start;
   const Duration lookahead = network_.get_lookahead();
-  std::this_thread::sleep_for(model_time_ + lookahead + kTickPeriod - read_run_time());
+  const Duration period = context_.has_backbone_thread ? kRealGatewayTickPeriod : kTickPeriod;
+  std::this_thread::sleep_for(model_time_ + lookahead + period - read_run_time());
   const Duration end = read_run_time() - lookahead;
   longest_stall_ = std::max(longest_stall_, end - model_time_);
   return end;
@@ -58,6 +61,8 @@ void RealTimeMedia::send_due_notifications() {
     }
   }
   if (!output.history.events.empty()) context_.output.add_output(output);
+  const Duration now = read_run_time();
+  for (const Notification& notification : due) output_lag_.add_sample(now - notification.time);
   hosts_.send_notifications(std::move(due));
 }
 

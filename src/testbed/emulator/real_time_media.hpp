@@ -23,6 +23,8 @@ class RealTimeMedia final : public NotificationSink {
   Duration get_model_time() const { return model_time_; }
   /// From when a daemon sent a frame until the model queued it.
   const LagHistogram& get_lag() const { return lag_; }
+  /// From when a notification was due until the model passed it on.
+  const LagHistogram& get_output_lag() const { return output_lag_; }
   /// Returns the longest time by which the media were behind at the start of a tick.
   Duration get_longest_stall() const { return longest_stall_; }
 
@@ -38,6 +40,7 @@ class RealTimeMedia final : public NotificationSink {
   std::vector<Submission> submissions_;
   std::vector<Notification> notifications_;
   LagHistogram lag_;
+  LagHistogram output_lag_;
   Duration longest_stall_{};
 };
 

@@ -3,12 +3,19 @@
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/post.hpp>
 
+#include "testbed/emulator/host_limits.hpp"
+
 namespace ridgecast::testbed {
 namespace {
 
 constexpr std::size_t kMaxUnsentBytes = std::size_t{16} << 20;
 /// A busy worker polls, so that a daemon which sends a frame does not pay for waking it.
 constexpr Duration kWorkerWakeupInterval = 200us;
+constexpr Duration kRealGatewayWakeupInterval = 500us;
+/// With real gateways, captured frames wait for at most this long for another notification to their
+/// daemon. They are most of the notifications, and no queue's refill depends on them. The wait
+/// counts as lag.
+constexpr Duration kMaxCaptureDelay = 2500us;
 
 }  // namespace
 
@@ -20,11 +27,22 @@ SocketWorker::SocketWorker(const SiteNetwork& network, TrafficAuditor& auditor,
       output_timer_(loop_.get_scheduler(), [this, &output] { output.add_output(output_); }),
       thread_([this, &output] {
         pthread_setname_np(pthread_self(), "sockets");
+        std::optional<RealTimePriority> priority;
+        if (has_backbone_thread_) priority.emplace();
         const auto work_guard = make_work_guard(loop_.get_io_context());
-        output.capture_error([this] { loop_.run_until_stopped(kWorkerWakeupInterval); });
+        output.capture_error([this] {
+          loop_.run_until_stopped(has_backbone_thread_ ? kRealGatewayWakeupInterval
+                                                       : kWorkerWakeupInterval);
+        });
       }) {}
 
 SocketWorker::~SocketWorker() { loop_.get_io_context().stop(); }
+
+const LagHistogram& SocketWorker::stop_thread() {
+  loop_.get_io_context().stop();
+  thread_.join();
+  return lag_;
+}
 
 void SocketWorker::post_task(auto task) {
   post(loop_.get_io_context(), [this, task = std::move(task)] { loop_.call_node(task); });
@@ -63,30 +81,54 @@ void SocketWorker::detach_daemon(NodeIndex node, Duration kill_time) {
   });
 }
 
-ElementStream* SocketWorker::find_stream(NodeIndex node) {
+SocketWorker::Connection* SocketWorker::find_connection(NodeIndex node) {
   const auto found = attached_connections_.find(node);
-  return found == attached_connections_.end() ? nullptr : &*found->second->stream;
+  return found == attached_connections_.end() ? nullptr : found->second;
 }
 
-void SocketWorker::send_notifications(std::vector<Notification> notifications) {
-  post_task([this, notifications = std::move(notifications)] {
+void SocketWorker::send_notifications(std::vector<Notification> notifications,
+                                      TimePoint run_start) {
+  post_task([this, notifications = std::move(notifications), run_start] {
+    const Duration now = EventLoop::read_clock() - run_start;
     for (const Notification& notification : notifications) {
-      ElementStream* stream = find_stream(notification.node);
-      if (stream == nullptr) continue;
-      if (notification.frames && stream->get_unsent_size() > kMaxUnsentBytes) {
-        drop_count_ += notification.frames->size();
-      } else {
-        write_notification(notification, stream->prepare_output());
-      }
+      lag_.add_sample(now - notification.time);
+      if (Connection* connection = find_connection(notification.node))
+        send_notification(*connection, notification);
     }
   });
+}
+
+void SocketWorker::send_notification(Connection& connection, const Notification& notification) {
+  if (notification.frames && connection.stream->get_unsent_size() > kMaxUnsentBytes) {
+    drop_count_ += notification.frames->size();
+  } else if (has_backbone_thread_ && notification.type == Notification::Type::frames_captured) {
+    if (connection.captures.empty()) capturing_nodes_.push_back(connection.node);
+    write_notification(notification, connection.captures);
+    if (!capture_timer_.is_running()) capture_timer_.start_after(kMaxCaptureDelay);
+  } else {
+    connection.flush_captures();
+    write_notification(notification, connection.stream->prepare_output());
+  }
+}
+
+void SocketWorker::Connection::flush_captures() {
+  if (captures.empty()) return;
+  ByteWriter(stream->prepare_output()).write_bytes(captures);
+  captures.clear();
+}
+
+void SocketWorker::flush_all_captures() {
+  for (const NodeIndex node : capturing_nodes_) {
+    if (Connection* connection = find_connection(node)) connection->flush_captures();
+  }
+  capturing_nodes_.clear();
 }
 
 void SocketWorker::send_bytes(std::vector<std::pair<NodeIndex, Bytes>> messages) {
   post_task([this, messages = std::move(messages)] {
     for (const auto& [node, bytes] : messages) {
-      if (ElementStream* stream = find_stream(node))
-        ByteWriter(stream->prepare_output()).write_bytes(bytes);
+      if (Connection* connection = find_connection(node))
+        ByteWriter(connection->stream->prepare_output()).write_bytes(bytes);
     }
   });
 }
