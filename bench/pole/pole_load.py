@@ -20,7 +20,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tests/e2e"))
 from access_site import GATEWAY_ADDRESS, AccessSite, wait_for_crowd  # noqa: E402
 from browser import WEB_ROOT  # noqa: E402
 from mesh import Site  # noqa: E402
-from namespaces import Network  # noqa: E402
+from namespaces import Network, run_ip  # noqa: E402
 from programs import BIN, run_program  # noqa: E402
 
 CLIP = "/hartwell/replay/noise"
@@ -47,10 +47,20 @@ class LoadedSite(AccessSite):
         self.pole.config["interfaces"].append(
             {"name": "ap0", "link": "access", "unicast_mbps": 150}
         )
+        if options.capture_rate:
+            self.start_captures(options.capture_rate)
         self.pole.command_prefix += ["taskset", "-c", options.pole_core]
         site.start()
         assert self.pole.process
         self.process_directory = Path(f"/proc/{self.pole.process.pid}")
+
+    def start_captures(self, frame_rate: float) -> None:
+        """The pole overhears symbols that it has not requested, on the link to `upstream`."""
+        prefix = self.pole.command_prefix
+        run_ip(prefix, "link add link2-monitor up mtu 2304 type veth peer name air mtu 2304")
+        run_ip(prefix, "link set air up")
+        sender = Path(__file__).with_name("send_captures.py")
+        self.site.start_process(*prefix, sender, "air", frame_rate)
 
     def start_feeds(self) -> Path:
         """Returns the file that lists the layer count of each relayed segment."""
@@ -159,6 +169,9 @@ def main() -> None:
     parser.add_argument("--duration-s", type=int, default=60, help="after all have arrived")
     parser.add_argument(
         "--pole-nice", type=int, help="share the core with a busy loop: 10 leaves 10%%, 12 6.4%%"
+    )
+    parser.add_argument(
+        "--capture-rate", type=float, default=1800, help="overheard frames a second; 0 for none"
     )
     parser.add_argument("--perf-output", help="record a profile of the pole in this file")
     options = parser.parse_args()
