@@ -87,6 +87,9 @@ class LastHopScheduler::ScheduledRequest final : public Operation {
   }
 
   void send_segment(AccessCategory category) {
+    if (request_.is_playing &&
+        deadline_ < owner_.environment_.now() + request_.target.get_reserved_slack())
+      owner_.environment_.counters.increment(kLowBufferCounter);
     const bool is_thinned = thinned_cost_.size_share < 1 && owner_.should_thin(*connection_.client);
     if (is_thinned) thin_segment();
     if (segment_.layers.size() > 1)

@@ -85,6 +85,8 @@ void FetchQueue::run_jobs() {
     const auto [job, layer_count] = select_next_job();
     if (!job) return;
     const SegmentKey key = job->request.key;
+    if (layer_count > 1 || job->request.fetch_class > FetchClass::clip_handover)
+      transfer_started_at_ = context_.environment.now();
     job->fetched_layer_count = layer_count;
     job->written_layer_count = job->request.held_layer_count;
     job->operation = context_.directory.resolve_stream(
@@ -133,11 +135,15 @@ std::pair<FetchQueue::Job*, unsigned> FetchQueue::select_next_job() {
   for (const auto& [key, job] : jobs_) {
     if (job.fetched_layer_count > 0) ++get_counts(job)[job.fetched_layer_count > 1 ? 1 : 0];
   }
+  const TimePoint cpu_free_at =
+      transfer_started_at_ + context_.environment.cpu_limits.transfer_interval;
+  const bool has_cpu = now >= cpu_free_at;
+  if (!has_cpu) timer_.start_no_later_than(cpu_free_at);
   std::pair<Job*, unsigned> best{nullptr, 0};
   for (auto& [key, job] : jobs_) {
     const Request& request = job.request;
     const bool is_handover = request.fetch_class <= FetchClass::clip_handover;
-    if (!job.is_waiting() ||
+    if (!job.is_waiting() || (!is_handover && !has_cpu) ||
         unsynced_bytes_ > (is_handover ? kMaxUnsyncedHandoverBytes : kMaxUnsyncedBytes) ||
         (best.first && best.first->get_rank() < job.get_rank()))
       continue;
@@ -150,7 +156,7 @@ std::pair<FetchQueue::Job*, unsigned> FetchQueue::select_next_job() {
         (request.fetch_class == FetchClass::repair && now > state.completed_at + kSegmentDuration);
     if (request.not_before > now) {
       timer_.start_no_later_than(request.not_before);
-    } else if (layer_count > 1 && other_count < state.slot_count) {
+    } else if (layer_count > 1 && other_count < state.slot_count && has_cpu) {
       best = {&job, layer_count};
     } else if (request.held_layer_count == 0 && base_count < kBaseSlotCount && may_fetch_base) {
       best = {&job, 1};

@@ -121,6 +121,8 @@ class FetchQueue {
   std::array<ClassState, kClassCount> classes_;
   std::size_t unsynced_bytes_ = 0;
   TimePoint failed_until_ = TimePoint::min();
+  /// Of the latest fetch that CpuLimits::transfer_interval applies to.
+  TimePoint transfer_started_at_ = TimePoint::min();
   Timer timer_;
 };
 

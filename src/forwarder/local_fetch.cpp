@@ -42,7 +42,9 @@ void LocalFetch::attach_to_entry() {
   const bool is_transfer = terms.viewer_count == 0;
   // Custody names its holder, and bounds its own fetches.
   const bool is_download = is_transfer && terms.target == NodeId{};
-  if ((!is_transfer || table_.has_room_for_transfer()) &&
+  const bool should_yield_cpu = is_download && environment_.now() < late_at_ &&
+                                environment_.cpu_limits.transfer_interval > 0s;
+  if (!should_yield_cpu && (!is_transfer || table_.has_room_for_transfer()) &&
       table_.is_within_share({stream_->id, segment_number_}, is_download) &&
       table_.attach_waiter(*this, stream_, segment_number_, sizeof(*this))) {
     stream_.reset();

@@ -152,9 +152,15 @@ bool RequestPipeline::is_within_quota(LinkAddress sender, bool is_phone, Segment
 
 UnicastDelivery* RequestPipeline::create_delivery(LinkAddress sender, const StreamPtr& stream,
                                                   const BlockRequest& request) {
-  if (is_transfer_request(request))
-    return table_.has_room_for_transfer() ? unicasts_.create_delivery(sender, stream, request)
-                                          : nullptr;
+  if (is_transfer_request(request)) {
+    if (!table_.has_room_for_transfer()) return nullptr;
+    if (!request.is_handover) {
+      const TimePoint now = environment_.now();
+      if (now < transfer_started_at_ + environment_.cpu_limits.transfer_interval) return nullptr;
+      transfer_started_at_ = now;
+    }
+    return unicasts_.create_delivery(sender, stream, request);
+  }
   UnicastDelivery* delivery = unicasts_.create_delivery(sender, stream, request);
   // Shedding frees bytes at once, but no entry.
   while (delivery == nullptr && table_.get_entries().size() < config_.pending_limit &&

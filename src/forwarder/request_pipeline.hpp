@@ -37,6 +37,7 @@ class RequestPipeline {
   UnicastQueue& unicasts_ = scheduler_.get_unicast_queue();
   StreamLookup find_stream_;
   TokenBucketTable viewer_quotas_;
+  TimePoint transfer_started_at_ = TimePoint::min();
 };
 
 }  // namespace ridgecast

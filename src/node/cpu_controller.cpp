@@ -24,8 +24,11 @@ constexpr Duration kAveragingTime = 3s;
 /// The viewers of one feed get their segments in one burst, so a loop that keeps up can reach that.
 constexpr double kFullOverloadRatio = 0.75;
 constexpr double kSpareOverloadRatio = 0.7;
-/// Above this share the loop has not caught up for seconds, so the viewers' buffers are draining.
+/// Above this share the loop has not caught up for seconds. Ending sessions helps only if their
+/// buffers are draining too: polls and arrivals can fill a loop whose segments are all on time.
 constexpr double kLateOverloadRatio = 0.98;
+/// A segment with all its layers costs as much as ten base layers. Repair never stops completely.
+constexpr Duration kTransferInterval = 5s;
 /// The relative changes of the browsers' capacity in a second.
 constexpr double kCapacityDecrease = 0.05;
 constexpr double kCapacityIncrease = 0.1;
@@ -59,6 +62,10 @@ void CpuController::update_limits() {
   }
   limits.layer_limit = level_ < kMaxLayerCount ? std::max(level_, 1.0) : HUGE_VAL;
   limits.is_capture_allowed = level_ >= 1;
+  // With no browser to serve, transfers yield only enough for the loop to catch up at times.
+  const bool should_yield =
+      level_ < 1 && (get_browser_byte_rate_() > 0 || base_overload_ratio_ > kSpareOverloadRatio);
+  limits.transfer_interval = should_yield ? kTransferInterval : 0s;
   if (level_ < kMaxLayerCount) environment_.counters.increment("cpu.limited_ms", elapsed / 1ms);
   base_overload_ratio_ = std::lerp(base_overload_ratio_, level_ == kMinLevel ? overload_ratio : 0,
                                    to_seconds(elapsed) / to_seconds(kAveragingTime));
@@ -69,7 +76,10 @@ void CpuController::update_admission(double overload_ratio, Duration elapsed) {
   CpuLimits& limits = environment_.cpu_limits;
   double& capacity = limits.browser_byte_rate;
   const bool is_full = base_overload_ratio_ > kFullOverloadRatio;
-  limits.is_late = base_overload_ratio_ > kLateOverloadRatio;
+  const std::uint64_t low_buffer_count = environment_.counters.get_value(kLowBufferCounter);
+  if (std::exchange(low_buffer_count_, low_buffer_count) != low_buffer_count)
+    draining_until_ = updated_at_ + kSegmentDuration;
+  limits.is_late = base_overload_ratio_ > kLateOverloadRatio && updated_at_ < draining_until_;
   if (!is_full && std::isinf(capacity)) return;
   environment_.counters.increment("cpu.full_ms", elapsed / 1ms);
   const double viewer_rate = cell::kTuning.expected_byte_rate;

@@ -35,6 +35,16 @@ TEST_F(LocalFetchTest, OnlyAnInteractiveTransferBecomesUrgentAfterHalfOfItsTimeo
   EXPECT_FALSE(custody->terms.is_urgent);
 }
 
+TEST_F(LocalFetchTest, ADownloadYieldsAShortCpuForHalfOfItsTimeout) {
+  environment.cpu_limits.transfer_interval = 5s;
+  const auto download = start_transfer(0, true);
+  run_blocked_for(4900ms);
+  EXPECT_EQ(table.find_entry({stream->id, 0}), nullptr);
+  run_blocked_for(1s);
+  EXPECT_NE(table.find_entry({stream->id, 0}), nullptr);
+  EXPECT_TRUE(errors.empty());
+}
+
 TEST_F(LocalFetchTest, InteractiveTransferWaitsForAFreePendingEntry) {
   std::vector<std::unique_ptr<LocalFetch>> fetches;
   while (errors.empty()) {

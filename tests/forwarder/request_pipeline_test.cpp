@@ -48,6 +48,22 @@ TEST_F(RequestPipelineTest, QuotaOfOnePhoneDoesNotAffectAnother) {
   EXPECT_FALSE(send_request(2, create_request(25)));
 }
 
+TEST_F(RequestPipelineTest, AShortCpuLimitsTransfersButNotPlaybackOrHandOver) {
+  environment.cpu_limits.transfer_interval = 5s;
+  const auto send_transfer = [&](SegmentNumber number, bool is_handover) {
+    BlockRequest request = create_request(number, 0);
+    request.transfer_layer_count = kMaxLayerCount;
+    request.is_handover = is_handover;
+    return pipeline.on_request(LinkAddress{1}, /*is_phone=*/false, request);
+  };
+  EXPECT_FALSE(send_transfer(0, /*is_handover=*/false));
+  EXPECT_EQ(send_transfer(1, /*is_handover=*/false), ErrorCode::congestion);
+  EXPECT_FALSE(send_transfer(2, /*is_handover=*/true));
+  EXPECT_FALSE(send_request(2, create_request(3)));
+  run_for(5s);
+  EXPECT_FALSE(send_transfer(1, /*is_handover=*/false));
+}
+
 TEST_F(RequestPipelineTest, CrowdTakesOneWaiter) {
   for (std::uint64_t phone = 1; phone <= 200; ++phone) send_request(phone, create_request(0));
   EXPECT_EQ(table.find_entry({stream->id, 0})->waiters.size(), 1);

@@ -14,6 +14,7 @@ class CpuControllerTest : public testing::Test {
   void run_loop(Duration duration, bool is_behind) {
     for (; duration > 0s; duration -= 50ms) {
       if (is_behind) overload_time += 50ms;
+      if (is_behind && are_buffers_draining) environment.counters.increment(kLowBufferCounter);
       scheduler.run_until(scheduler.now() + 50ms);
     }
   }
@@ -23,13 +24,15 @@ class CpuControllerTest : public testing::Test {
   MemoryStorage storage{scheduler};
   NodeObserver observer;
   Duration overload_time{};
+  bool are_buffers_draining = true;
+  double browser_byte_rate = 100 * kViewerByteRate;
   Environment environment{.scheduler = scheduler,
                           .random = random,
                           .storage = storage,
                           .observer = observer,
                           .read_overload_time = [this] { return overload_time; }};
   const CpuLimits& limits = environment.cpu_limits;
-  CpuController controller{environment, [] { return 100 * kViewerByteRate; }};
+  CpuController controller{environment, [this] { return browser_byte_rate; }};
 };
 
 TEST_F(CpuControllerTest, ASingleStallLimitsNothing) {
@@ -46,7 +49,9 @@ TEST_F(CpuControllerTest, ShedsLayersThenCaptureThenNewViewersThenSessions) {
   };
   run_until_true([&] { return limits.layer_limit < 3; });
   EXPECT_TRUE(limits.is_capture_allowed);
+  EXPECT_EQ(limits.transfer_interval, 0s);
   run_until_true([&] { return !limits.is_capture_allowed; });
+  EXPECT_GT(limits.transfer_interval, 0s);
   EXPECT_EQ(limits.layer_limit, 1);
   EXPECT_EQ(limits.browser_byte_rate, HUGE_VAL);
   run_until_true([&] { return limits.browser_byte_rate != HUGE_VAL; });
@@ -56,6 +61,22 @@ TEST_F(CpuControllerTest, ShedsLayersThenCaptureThenNewViewersThenSessions) {
   // The capacity follows the sessions down, and does not fall ahead of them.
   run_loop(60s, /*is_behind=*/true);
   EXPECT_DOUBLE_EQ(limits.browser_byte_rate, 90 * kViewerByteRate);
+}
+
+TEST_F(CpuControllerTest, EndsNoSessionWhileBuffersAreFull) {
+  are_buffers_draining = false;
+  run_loop(60s, /*is_behind=*/true);
+  EXPECT_FALSE(limits.is_late);
+  EXPECT_LT(limits.browser_byte_rate, browser_byte_rate);
+}
+
+TEST_F(CpuControllerTest, WithNoBrowserTransfersResumeOnceTheLoopHasCaughtUp) {
+  browser_byte_rate = 0;
+  run_loop(60s, /*is_behind=*/true);
+  EXPECT_GT(limits.transfer_interval, 0s);
+  run_loop(2s, /*is_behind=*/false);
+  EXPECT_FALSE(limits.is_capture_allowed);
+  EXPECT_EQ(limits.transfer_interval, 0s);
 }
 
 TEST_F(CpuControllerTest, RestoresViewersBeforeLayers) {

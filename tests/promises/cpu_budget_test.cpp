@@ -9,7 +9,7 @@ TEST(CpuBudgetTest, APoleWhoseCpuCannotCarryAllViewersServesThoseThatItAdmits) {
   std::string scenario = R"(
     duration_s = 60
     relays.positions = [[0, 0]]
-    relays.cpu_percent = 4.5
+    relays.cpu_percent = 3
     [[audience]]
     count = 150
     client = "browser"
@@ -27,9 +27,9 @@ TEST(CpuBudgetTest, APoleWhoseCpuCannotCarryAllViewersServesThoseThatItAdmits) {
     return !session.playbacks.empty() && session.compute_stall_ratio() <= 0.01;
   });
   EXPECT_GE(std::ranges::count_if(sessions, &Session::was_refused), 10);
-  EXPECT_GE(started_count, 50);
-  // Without CpuController, about half of them freeze.
-  EXPECT_GE(10 * smooth_count, 8 * started_count);
+  EXPECT_GE(started_count, 100);
+  // If the custody of the cameras' top layers does not yield, about 50 start and most may freeze.
+  EXPECT_GE(10 * smooth_count, 9 * started_count);
 }
 
 }  // namespace
