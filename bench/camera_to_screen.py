@@ -61,9 +61,12 @@ def write_clock_frames(pipe: IO[bytes]) -> None:
             time.sleep(max(0.0, next_frame_at - time.monotonic()))
 
 
-def start_clock_camera(site: Site, festival: GatewaySite, preset: str) -> None:
+def start_clock_camera(site: Site, festival: GatewaySite, arguments: argparse.Namespace) -> None:
     url = f"srt://{site.allocate_address()}"
-    festival.crew.start_command("publish", FEED, url, "--live", "--preset", preset)
+    parts_option = ["--parts", arguments.parts] if arguments.parts else []
+    festival.crew.start_command(
+        "publish", FEED, url, "--live", "--preset", arguments.preset, *parts_option
+    )
     sender = site.start_process(
         *f"ffmpeg -v error -probesize 32 -f rawvideo -pix_fmt gray -s {BIT_COUNT}x1".split(),
         *("-r", FRAME_RATE, "-i", "-", "-filter_complex", CLOCK_FILTER),
@@ -102,12 +105,13 @@ def main() -> None:
     parser.add_argument("--browser", choices=["chromium", "firefox"], default="chromium")
     parser.add_argument("--wasm", action="store_true", help="use the WebAssembly decoder")
     parser.add_argument("--preset", default="standard", help="the preset of `publish`")
+    parser.add_argument("--parts", choices=["1", "2", "4"], help="the --parts of `publish`")
     parser.add_argument("--taps", type=int, default=3)
     parser.add_argument("--watch", type=float, default=40, metavar="SECONDS")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory, Site(Path(directory)) as site:
         festival = GatewaySite(site)
-        start_clock_camera(site, festival, arguments.preset)
+        start_clock_camera(site, festival, arguments)
         festival.wait_for_segments(6)
         for _ in range(arguments.taps):
             print(json.dumps(measure_session(festival.url, arguments)), flush=True)

@@ -1,3 +1,4 @@
+#include "content/part_stream.hpp"
 #include "media/codec/transcoder.hpp"
 #include "media/transfer/clip_publisher.hpp"
 #include "media/transfer/digest_list.hpp"
@@ -19,7 +20,10 @@ struct PublishOptions : PublicationOptions {
   bool is_looped = false;
   std::optional<Duration> duration;
   std::string preset = "standard";
+  unsigned part_count = kDefaultPartCount;
   std::filesystem::path digests_path;
+
+  unsigned get_part_count() const { return is_live ? part_count : 1; }
 };
 
 media::Input resolve_input(const PublishOptions& options) {
@@ -49,8 +53,13 @@ class PublishCommand {
                      .max_duration = options.duration,
                      .preset = preset_,
                      .is_stop_requested = options.is_live ? catch_stop_signals() : nullptr,
-                     .on_notice = print_notice}),
-        connection_(options.load_settings(progress_), description_) {
+                     .on_notice = print_notice,
+                     .part_count = options.get_part_count(),
+                     .on_part =
+                         [this](const std::vector<Bytes>& payloads) {
+                           if (live_publisher_) live_publisher_->append_part(payloads);
+                         }}),
+        connection_(load_settings(options), description_) {
     if (!options.digests_path.empty()) digests_.emplace(options.digests_path);
   }
 
@@ -71,7 +80,8 @@ class PublishCommand {
 
   PublicationStatus publish_feed() {
     auto segment = read_segment();
-    media::LivePublisher publisher(connection_, description_, transcoder_.get_parameters());
+    media::LivePublisher& publisher =
+        live_publisher_.emplace(connection_, description_, transcoder_.get_parameters());
     for (; segment; segment = read_feed_segment()) publisher.append_segment(std::move(*segment));
     PublicationStatus status = publisher.finish_feed();
     if (deferred_failure_) std::rethrow_exception(deferred_failure_);
@@ -79,6 +89,12 @@ class PublishCommand {
   }
 
  private:
+  media::PublishSettings load_settings(const PublishOptions& options) {
+    media::PublishSettings settings = options.load_settings(progress_);
+    settings.part_count = options.get_part_count();
+    return settings;
+  }
+
   /// An error of the input ends the feed, whose segments must still reach custody.
   std::optional<media::EncodedSegment> read_feed_segment() try {
     return read_segment();
@@ -112,6 +128,7 @@ class PublishCommand {
   StreamDescription description_;
   media::Transcoder transcoder_;
   media::PublisherConnection connection_;
+  std::optional<media::LivePublisher> live_publisher_;
   std::optional<media::DigestList> digests_;
   std::exception_ptr deferred_failure_;
   SegmentNumber segment_count_ = 0;
@@ -150,6 +167,12 @@ void add_publish_command(CLI::App& app) {
   add_duration_option(command, "--duration", options.duration, "Stop after this much video");
   command.add_option("--preset", options.preset, "standard: up to 720p; light: up to 360p")
       ->check(CLI::IsMember(kPresets))
+      ->capture_default_str();
+  command
+      .add_option(
+          "--parts", options.part_count,
+          "Also sign each live segment in 2 or 4 parts while it is encoded, for a lower delay")
+      ->check(CLI::IsMember({1, 2, 4}))
       ->capture_default_str();
   command.add_option("--input-option", options.input_options, "FFmpeg demuxer or protocol option")
       ->type_name("KEY=VALUE")

@@ -20,6 +20,8 @@ struct LivePath {
   SegmentNumber first_segment = kAnySegment;
   /// The links are so slow that a base layer alone keeps neighbouring hops waiting.
   bool has_long_bursts = false;
+  /// Every hop offers each segment in this many parts. 1 means that viewers should use whole ones.
+  std::uint8_t part_count = 1;
 
   Duration get_max_transit_time() const {
     return has_long_bursts ? kMaxBurstTransitTime : kMaxTransitTime;

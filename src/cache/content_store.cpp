@@ -119,6 +119,11 @@ void ContentStore::unpin_segment(const CachedSegment& segment) {
   update_position(entry);
 }
 
+void ContentStore::erase_segment(SegmentKey key) {
+  const CachedSegment* segment = find_segment(key);
+  if (segment != nullptr && segment->pin_count_ == 0) erase_entry(key);
+}
+
 void ContentStore::erase_stream(StreamId stream) { erase_unpinned(stream); }
 
 void ContentStore::erase_all() { erase_unpinned(std::nullopt); }

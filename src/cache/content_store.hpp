@@ -39,6 +39,7 @@ class ContentStore {
   void unpin_segment(const CachedSegment& segment);
 
   /// These functions keep pinned segments.
+  void erase_segment(SegmentKey key);
   void erase_stream(StreamId stream);
   void erase_all();
   std::size_t get_byte_count() const { return byte_count_; }

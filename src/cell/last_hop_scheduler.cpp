@@ -24,9 +24,13 @@ class LastHopScheduler::ScheduledRequest final : public Operation {
       : owner_(owner),
         request_(std::move(request)),
         connection_(std::move(connection)),
-        deadline_(compute_deadline(request_, owner.environment_.now())),
-        ticket_(owner.limiter_.wait_for_turn(
-            connection_.client->id, std::bind_front(&ScheduledRequest::admit_request, this))) {
+        deadline_(compute_deadline(request_, owner.environment_.now())) {
+    if (request_.is_continuation) {
+      fetch_segment({count_accepted_layers(request_), owner.is_channel_shared()});
+      return;
+    }
+    ticket_ = owner.limiter_.wait_for_turn(connection_.client->id,
+                                           std::bind_front(&ScheduledRequest::admit_request, this));
     if (ticket_) return;
     owner.environment_.counters.increment("drop.gateway_client_quota");
     send_error({ErrorCode::quota_exceeded, "this client has too many unanswered segment requests"});
@@ -51,7 +55,10 @@ class LastHopScheduler::ScheduledRequest final : public Operation {
     }
     if (!request_.buffered_time) limit_deadline();
     deadline_ = owner_.cell_->adjust_deadline(*connection_.client, deadline_) + lead;
-    const RadioLimits limits = owner_.acquire_radio_limits(connection_.client->id, request_);
+    fetch_segment(owner_.acquire_radio_limits(connection_.client->id, request_));
+  }
+
+  void fetch_segment(RadioLimits limits) {
     fetch_ = owner_.fetch_segment_(request_, plan_layers(request_, limits),
                                    std::bind_front(&ScheduledRequest::queue_response, this));
   }
@@ -65,11 +72,12 @@ class LastHopScheduler::ScheduledRequest final : public Operation {
 
   void queue_response(Result<Segment> segment) {
     // The charges for its retries would delay the client's segments once the mesh has room.
-    if (!segment && segment.error().code == ErrorCode::congestion)
+    if (!segment && segment.error().code == ErrorCode::congestion && ticket_)
       owner_.limiter_.refund_request(connection_.client->id);
     if (!segment) return send_error(segment.error());
     segment_ = std::move(*segment);
-    if (request_.accepts_thinned && !request_.is_sound_only)
+    const SegmentSlice slice = get_slice(segment_, request_.first_quarter);
+    if (request_.accepts_thinned && !request_.is_sound_only && slice.is_whole())
       thinned_cost_ = compute_thinned_cost(*request_.stream, *segment_.manifest);
     owner_.cell_->record_thinned_share(*connection_.client, thinned_cost_.airtime_share);
     const double share =
@@ -78,8 +86,8 @@ class LastHopScheduler::ScheduledRequest final : public Operation {
         {.deadline = deadline_,
          .write_response = std::bind_front(&ScheduledRequest::send_segment, this),
          .get_outstanding_bytes = connection_.get_outstanding_bytes,
-         .min_bytes =
-             static_cast<std::size_t>(share * get_min_byte_rate() * to_seconds(kSegmentDuration)),
+         .min_bytes = static_cast<std::size_t>(share * get_min_byte_rate() *
+                                               to_seconds(slice.get_duration())),
          .is_first_segment = !request_.is_playing,
          .client = connection_.client->id,
          .is_receiver_stalled = connection_.is_receiver_stalled,
@@ -100,8 +108,11 @@ class LastHopScheduler::ScheduledRequest final : public Operation {
     if (segment_.layers.size() > 1 && owner_.is_channel_shared())
       category = AccessCategory::best_effort;
     ticket_.reset();
-    const auto published_at = owner_.transport_.estimate_publication_time(segment_.manifest->key);
-    connection_.send_response({std::move(segment_), category, {}, published_at, is_thinned});
+    const SegmentKey key = segment_.manifest->key;
+    const auto published_at = owner_.transport_.estimate_publication_time(
+        {key.stream, PartId::decode_number(key.segment).segment});
+    const SegmentSlice slice = get_slice(segment_, request_.first_quarter);
+    connection_.send_response({std::move(segment_), category, {}, published_at, is_thinned, slice});
   }
 
   void thin_segment() {
@@ -155,9 +166,12 @@ OperationHandle LastHopScheduler::serve_request(const PlayerRequest& request,
   const SegmentKey key{request.stream->id, request.segment};
   return fetch_segment_(
       request, plan_layers(request, std::nullopt),
-      [this, key, send_response = std::move(connection.send_response)](Result<Segment> segment) {
+      [this, key, first_quarter = request.first_quarter,
+       send_response = std::move(connection.send_response)](Result<Segment> segment) {
+        const SegmentSlice slice = segment ? get_slice(*segment, first_quarter) : SegmentSlice{};
         send_response({.segment = std::move(segment),
-                       .published_at = transport_.estimate_publication_time(key)});
+                       .published_at = transport_.estimate_publication_time(key),
+                       .slice = slice});
       });
 }
 

@@ -36,6 +36,12 @@ struct PlayerRequest {
   bool is_overdue = false;
   /// Sets the thresholds with which `buffered_time` is compared.
   PlayoutTarget target;
+  /// The player has the earlier quarters of the segment.
+  unsigned first_quarter = 0;
+  /// The response may be one part, and the next segments are fetched in parts too.
+  bool needs_parts = false;
+  /// This pole has admitted and counted the request for an earlier part of the segment.
+  bool is_continuation = false;
 };
 
 struct PlayerResponse {
@@ -47,6 +53,13 @@ struct PlayerResponse {
   std::optional<TimePoint> published_at;
   /// The player must get the thinned base layer of `segment`, whose manifest lists one.
   bool is_thinned = false;
+  /// What the player is to get. `segment` is that part, or a whole segment that contains it.
+  SegmentSlice slice;
+  /// If `segment` is a part, all the parts of its segment, since its frames are parsed with those
+  /// of the earlier ones. It is valid only during PlayerConnection::send_response.
+  std::span<const ReceivedPart> parts;
+  /// With the last slice: the whole segment's manifest, if it has arrived.
+  ManifestPtr whole_manifest;
 };
 
 /// `admission` is not `admitted`.

@@ -52,7 +52,7 @@ bool TransferMonitor::check_cancellation(const ReceiverState& receiver) {
   if (client_ && base_share_ < 1 && !receiver.is_paused &&
       should_cancel_layers(
           {size, size * base_share_, static_cast<double>(outstanding_bytes_), now - started_at_},
-          receiver.buffered_time - kSegmentDuration, receiver.target)) {
+          receiver.buffered_time - receiver.transfer_duration, receiver.target)) {
     environment_.counters.increment("gateway.cancelled_transfers");
     return true;
   }

@@ -18,6 +18,8 @@ struct ReceiverState {
   /// The page would discard the segment, or play it too late, if it arrived after this time.
   TimePoint stale_at = TimePoint::max();
   PlayoutTarget target;
+  /// The part of `buffered_time` that the transfer brings.
+  Duration transfer_duration = kSegmentDuration;
 };
 
 enum class TransferOutcome : std::uint8_t {

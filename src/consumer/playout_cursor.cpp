@@ -45,12 +45,13 @@ SegmentNumber PlayoutCursor::get_resume_segment(StreamId stream) const {
 
 void PlayoutCursor::jump_to(std::optional<SegmentNumber> segment) {
   next_segment_ = segment;
+  next_quarter_ = 0;
   is_jump_ = has_started_;
   if (!segment) max_delay_ = target_.max_delay;
 }
 
 void PlayoutCursor::restart_at(SegmentNumber segment, TimePoint start_at) {
-  next_segment_ = segment;
+  move_to(segment);
   has_started_ = is_jump_ = false;
   buffer_end_ = start_at;
   max_delay_ = target_.max_delay;
@@ -59,7 +60,9 @@ void PlayoutCursor::restart_at(SegmentNumber segment, TimePoint start_at) {
 
 void PlayoutCursor::record_delivery(StreamId stream, TimePoint now, SegmentPlayback playback) {
   buffer_end_ = paused_at_.value_or(now) + get_time_until_due(now) + playback.get_play_time();
-  next_segment_ = resume_segments_[stream] = get_next_segment() + 1;
+  const SegmentNumber successor = resume_segments_[stream] = get_next_segment() + 1;
+  playback.slice.is_last() ? move_to(successor)
+                           : move_to(successor - 1, playback.slice.end_quarter);
   has_started_ = true;
   is_jump_ = false;
   skip_count_ = 0;
@@ -153,7 +156,8 @@ void PlayoutCursor::hold_playback(Duration hold_time, Duration max_wait, TimePoi
 }
 
 Duration PlayoutCursor::compute_delay(const LiveFeed& feed, TimePoint now) const {
-  return now + get_time_until_due(now) - feed.get_capture_time(get_next_segment());
+  return now + get_time_until_due(now) - feed.get_capture_time(get_next_segment()) -
+         SegmentSlice{next_quarter_}.get_start_time();
 }
 
 Duration PlayoutCursor::compute_max_delay(LivePath path, std::optional<Duration> silence) const {

@@ -60,6 +60,8 @@ class PlayoutCursor {
   bool has_position() const { return next_segment_.has_value(); }
   /// Returns 0 without a position.
   SegmentNumber get_next_segment() const { return next_segment_.value_or(0); }
+  /// Returns how many quarters of that segment the viewer has got in parts.
+  unsigned get_next_quarter() const { return next_quarter_; }
   /// Returns true once the viewer has got a segment.
   bool has_started() const { return has_started_; }
   /// Returns true if the next segment will replace the buffer.
@@ -68,14 +70,17 @@ class PlayoutCursor {
   SegmentNumber get_resume_segment(StreamId stream) const;
   bool has_delivered_segments() const { return !resume_segments_.empty(); }
   /// `segment` will follow the buffer.
-  void move_to(SegmentNumber segment) { next_segment_ = segment; }
+  void move_to(SegmentNumber segment, unsigned quarter = 0) {
+    next_segment_ = segment;
+    next_quarter_ = quarter;
+  }
   /// `segment` will replace the buffer. Without one, a position in another version will.
   void jump_to(std::optional<SegmentNumber> segment);
   /// Starts anew with `segment`, which plays no sooner than `start_at`.
   void restart_at(SegmentNumber segment, TimePoint start_at);
   /// The viewer got its earlier segments elsewhere.
   void mark_started() { has_started_ = true; }
-  /// Adds the next segment, which belongs to `stream`, to the buffer.
+  /// Adds the next segment of `stream`, or the slice of it in `playback`, to the buffer.
   void record_delivery(StreamId stream, TimePoint now, SegmentPlayback playback = {});
 
   // The buffer.
@@ -141,6 +146,7 @@ class PlayoutCursor {
 
   PlayoutTarget target_;
   std::optional<SegmentNumber> next_segment_;
+  unsigned next_quarter_ = 0;
   std::map<StreamId, SegmentNumber> resume_segments_;
   bool has_started_ = false;
   bool is_jump_ = false;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "content/stream.hpp"
+#include "content/segment_slice.hpp"
 
 namespace ridgecast {
 
@@ -13,9 +13,11 @@ struct SegmentPlayback {
   /// Only a session's first segment can start part-way.
   Duration start_offset{};
   double rate = 1;
+  /// `start_offset` counts from its start.
+  SegmentSlice slice;
 
   Duration get_play_time() const {
-    return from_seconds(to_seconds(kSegmentDuration - start_offset) / rate);
+    return from_seconds(to_seconds(slice.get_duration() - start_offset) / rate);
   }
 };
 

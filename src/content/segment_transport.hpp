@@ -2,7 +2,7 @@
 
 #include "base/live_path.hpp"
 #include "content/naming.hpp"
-#include "content/segment.hpp"
+#include "content/part_stream.hpp"
 
 namespace ridgecast {
 
@@ -39,6 +39,9 @@ struct FetchRequest {
   /// The transfer makes one of the first copies of new video, so its enhancement layers go before
   /// those of other transfers and of viewers.
   bool is_handover = false;
+  /// Optional. It makes a pole take a live segment in parts, if its camera signs them. It gets all
+  /// of them whenever one changes, and must not destroy the handle.
+  std::function<void(std::vector<ReceivedPart>)> on_parts;
 };
 
 struct TransportUsage {
@@ -73,7 +76,8 @@ class SegmentTransport {
   /// Finds the newest published segment of a live stream.
   [[nodiscard]] virtual OperationHandle find_live_edge(StreamPtr stream, Duration timeout,
                                                        Callback<SegmentNumber> on_done) = 0;
-  /// Caches a segment that this node has published and answers the requests that wait for it.
+  /// Caches a segment or a part that this node has published and answers the requests that wait for
+  /// it.
   virtual void insert_segment(const StreamPtr& stream, const Segment& segment) = 0;
   /// This node's camera is about to deliver the segments up to `last_segment` at once.
   virtual void record_camera_backlog(const StreamPtr& /*stream*/, SegmentNumber /*last_segment*/) {}

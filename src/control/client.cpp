@@ -195,14 +195,19 @@ void Client::play_session(const ndn::Name& name, const SessionHandlers& handlers
 
 void Client::start_publication(const StreamDescription& description,
                                const std::optional<Identity>& publisher,
-                               std::optional<std::chrono::seconds> retention) {
-  connection_->call_method("start_publication",
-                           {{"description", description}, {"retention", retention}},
-                           encode_identity(publisher));
+                               std::optional<std::chrono::seconds> retention, unsigned part_count) {
+  connection_->call_method(
+      "start_publication",
+      {{"description", description}, {"retention", retention}, {"part_count", part_count}},
+      encode_identity(publisher));
 }
 
 StreamPtr Client::select_version() {
   return connection_->call_for_result("select_version").get<StreamPtr>();
+}
+
+void Client::append_part(const LayerPayloads& payloads) {
+  connection_->call_method("append_part", Json::object(), payloads);
 }
 
 void Client::append_segment(const LayerPayloads& payloads, bool is_source_lost,

@@ -74,9 +74,12 @@ class Client {
   /// signs with its own key. Closing the connection destroys the Publication.
   void start_publication(const StreamDescription& description,
                          const std::optional<Identity>& publisher,
-                         std::optional<std::chrono::seconds> retention = std::nullopt);
+                         std::optional<std::chrono::seconds> retention = std::nullopt,
+                         unsigned part_count = 1);
   /// See Publication::select_version().
   StreamPtr select_version();
+  /// See PartWriter::append_part(). The next segment must be the join of its parts.
+  void append_part(const LayerPayloads& payloads);
   /// See Publication::append_segment().
   void append_segment(const LayerPayloads& payloads, bool is_source_lost = false,
                       std::size_t backlog_count = 0, std::optional<FeedDelay> delay = {});

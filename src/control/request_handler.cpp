@@ -58,6 +58,7 @@ void RequestHandler::dispatch_request(Message& request) {
       {"play_session", &RequestHandler::play_session},
       {"start_publication", &RequestHandler::start_publication},
       {"select_version", &RequestHandler::select_version},
+      {"append_part", &RequestHandler::append_part},
       {"append_segment", &RequestHandler::append_segment},
       {"resend_segment", &RequestHandler::resend_segment},
       {"finish_publication", &RequestHandler::finish_publication},
@@ -158,10 +159,16 @@ void RequestHandler::play_session(Message& request) {
 }
 
 void RequestHandler::start_publication(Message& request) {
+  const unsigned part_count = request.header.value("part_count", 1U);
+  if (!is_valid_part_count(part_count))
+    throw_invalid_input("part_count is {}; expected 1, 2 or 4", part_count);
+  part_writer_.reset();
   publication_ = get_or_throw(get_producer().start_publication(
       {.description = request.header.at("description"),
        .publisher = get_publisher(request),
        .retention = request.header.at("retention").get<std::optional<std::chrono::seconds>>()}));
+  if (part_count > 1)
+    part_writer_.emplace(*publication_, node_.get_transport(), get_publisher(request), part_count);
   send_result();
 }
 
@@ -169,7 +176,20 @@ void RequestHandler::select_version(Message& /*request*/) {
   send_result(get_publication().select_version());
 }
 
+void RequestHandler::append_part(Message& request) {
+  if (!part_writer_) throw_invalid_input("no publication with a part_count above 1 was started");
+  get_or_throw(part_writer_->append_part(std::move(request.attachments)));
+  send_result();
+}
+
 void RequestHandler::append_segment(Message& request) {
+  if (part_writer_ && part_writer_->has_parts() &&
+      get_or_throw(part_writer_->take_segment_payloads()) != request.attachments) {
+    // No later segment may take the number under which the parts were signed.
+    part_writer_.reset();
+    publication_.reset();
+    throw_invalid_input("the segment is not the join of its parts");
+  }
   get_or_throw(get_publication().append_segment(
       std::move(request.attachments), request.header.value("is_source_lost", false),
       request.header.value("backlog_count", std::uint16_t{0}),

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "control/message.hpp"
+#include "producer/part_writer.hpp"
 #include "runtime/unix_server.hpp"
 
 namespace ridgecast::control {
@@ -30,6 +31,7 @@ class RequestHandler final : private SessionObserver {
   void play_session(Message& request);
   void start_publication(Message& request);
   void select_version(Message& request);
+  void append_part(Message& request);
   void append_segment(Message& request);
   void resend_segment(Message& request);
   void finish_publication(Message& request);
@@ -75,6 +77,8 @@ class RequestHandler final : private SessionObserver {
   ElementStream& stream_;
   StreamPtr resolved_stream_;
   std::unique_ptr<Publication> publication_;
+  /// Present if `publication_` was started with a `part_count` above 1.
+  std::optional<PartWriter> part_writer_;
   std::map<StreamId, std::unique_ptr<Publication>> interrupted_feeds_;
   OperationHandle operation_;
   Timer session_timer_;

@@ -108,7 +108,8 @@ bool BackboneRecovery::is_sender_known(const Reception& reception) const {
 }
 
 void BackboneRecovery::prepare_request(PendingEntry& entry, BlockRequest& request) {
-  if (!request.has_manifest && entry.recovery.has_symbols()) request.missing.emplace_back();
+  if (!request.has_manifest && (entry.recovery.has_symbols() || entry.parts != nullptr))
+    request.missing.emplace_back();
   const LinkProperties& link = get_face().get_properties();
   request.is_listener = entry.is_listener && !request.is_unicast_only && can_share_unicasts(link);
   request.is_relay = entry.state.is_relayed;

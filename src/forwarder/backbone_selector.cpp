@@ -74,7 +74,9 @@ class BackboneSelector final : public UpstreamSelector {
     }
     // The node where a request entered the backbone searches, so that each hop after it routes
     // towards one target and no request can loop.
-    if (is_target_given || selection.search.has_failed) return tl::unexpected(ErrorCode::no_route);
+    // No custodian holds a part.
+    if (is_target_given || selection.search.has_failed || entry.is_part())
+      return tl::unexpected(ErrorCode::no_route);
     if (try_advertised_holder(entry)) return std::nullopt;
     if (!selection.search.operation || selection.target != selection.failed_target)
       start_holder_search(entry);

@@ -71,8 +71,12 @@ bool DataPipeline::is_acceptable(Neighbor sender, const PendingEntry* entry) con
 CachedSegment* DataPipeline::verify_and_store(const StreamState& state, SegmentKey key,
                                               const Buffer& packet) {
   if (CachedSegment* cached = store_.find_segment(key)) return cached;
-  auto manifest = verify_manifest(*state.stream, packet);
-  if (!manifest || (key.segment != kAnySegment && (*manifest)->key != key)) return nullptr;
+  const PartId part = PartId::decode_number(key.segment);
+  auto manifest = part.count > 1 ? verify_part_manifest(*state.stream, part, packet)
+                                 : verify_manifest(*state.stream, packet);
+  if (!manifest || (key.segment == kAnySegment ? is_part_number((*manifest)->key.segment)
+                                               : (*manifest)->key != key))
+    return nullptr;
   return &store_.insert_manifest(*state.stream, std::move(*manifest));
 }
 

@@ -7,6 +7,7 @@
 #include "forwarder/local_content.hpp"
 #include "forwarder/local_fetch.hpp"
 #include "forwarder/overheard_frames.hpp"
+#include "forwarder/part_relay.hpp"
 #include "forwarder/phone_fetch_limiter.hpp"
 #include "forwarder/phone_recovery.hpp"
 #include "forwarder/priority_viewers.hpp"
@@ -104,9 +105,11 @@ class Forwarder final : public SegmentTransport {
       is_backlog = state.is_backlog_pending(now);
       node_.router.mark_stream_carried(stream->id, stream->origin);
     }
+    const bool is_part = is_part_number(key.segment);
+    if (is_part) part_relay_.on_part_stored(key);
     for (const SegmentNumber number : {key.segment, kAnySegment}) {
       PendingEntry* entry = table_.find_entry({key.stream, number});
-      if (entry == nullptr || (number == kAnySegment && is_backlog)) continue;
+      if (entry == nullptr || (number == kAnySegment && (is_backlog || is_part))) continue;
       if (entry->segment == nullptr) table_.set_segment(*entry, cached);
       notify_waiters(*entry);
     }
@@ -166,7 +169,9 @@ class Forwarder final : public SegmentTransport {
     return state != nullptr ? (is_phone_ ? state->pole_path : state->path) : LivePath{};
   }
 
-  Buffer read_cached_packet(const PacketName& name) override { return store_.read_packet(name); }
+  Buffer read_cached_packet(const PacketName& name) override {
+    return is_part_number(name.key.segment) ? Buffer() : store_.read_packet(name);
+  }
 
   unsigned get_cached_layer_count(SegmentKey key) const override {
     const CachedSegment* segment = store_.find_segment(key);
@@ -237,6 +242,9 @@ class Forwarder final : public SegmentTransport {
         request->missing.size() > kMaxSegmentBlocks)
       return environment_.counters.increment("drop.malformed_request");
     const LinkProperties& link = node_.link.get_properties(sender.face);
+    if (is_part_number(request->key.segment) &&
+        (link.is_access || !node_.router.get_neighbor_role(sender)))
+      return environment_.counters.increment("drop.unsolicited_request");
     // Otherwise a request sent by broadcast would draw a reply from every phone in range.
     if (is_phone_ && request->target != to_peer_target(link.local_address))
       return environment_.counters.increment("drop.unsolicited_request");
@@ -278,6 +286,7 @@ class Forwarder final : public SegmentTransport {
     if (state != nullptr && status->is_broadcast && !status->is_repeat && !status->refusal &&
         is_phone_ && options_.use_suppression && node_.router.find_pole() == sender)
       record_notice(*state, *status, environment_.now());
+    if (!status->refusal) part_relay_.on_upstream_message(sender, status->key);
     if (PendingEntry* entry = table_.find_entry(status->key))
       requester_.on_status(*entry, sender, *status);
   }
@@ -287,23 +296,45 @@ class Forwarder final : public SegmentTransport {
     if (!header) return environment_.counters.increment("drop.malformed_manifest");
     if (header->is_after_symbols && node_.router.get_neighbor_role(sender))
       capture_.record_shared_transmission();
-    if (StreamState* state = find_active_stream(header->key.stream))
-      on_reception(sender, data_.on_manifest(sender, *state, *header, packet));
+    StreamState* state = find_active_stream(header->key.stream);
+    if (state == nullptr) return;
+    part_relay_.on_upstream_message(sender, header->key);
+    const Reception reception = data_.on_manifest(sender, *state, *header, packet);
+    if (reception.entry != nullptr && reception.entry->segment != nullptr)
+      record_part_offer(*reception.entry, sender, header->path.part_count);
+    on_reception(sender, reception);
+  }
+
+  /// Takes what `sender` has offered with the manifest of `entry`.
+  void record_part_offer(const PendingEntry& entry, Neighbor sender, unsigned part_count) {
+    if (entry.is_part()) part_relay_.on_part_stored(entry.get_key());
+    // The holder of an old segment need not be on the feed's tree.
+    if (entry.segment_number < entry.state.edge.value_or(StreamState::LiveEdge{}).segment) return;
+    Face& face = node_.link.get_face(sender.face);
+    LivePath& path = entry.state.path;
+    path.part_count =
+        face.get_properties().is_access || path.has_long_bursts
+            ? 1
+            : choose_offered_part_count(part_count, path.part_count, face.get_channel());
   }
 
   void on_symbol(Neighbor sender, ByteSpan body, const Buffer& symbol) {
     const auto header = decode_symbol_header(body);
     if (!header) return environment_.counters.increment("drop.malformed_symbol");
+    part_relay_.on_upstream_message(sender, header->key);
     if (find_active_stream(header->key.stream) != nullptr)
       return on_reception(sender, data_.on_symbol(sender, *header, symbol));
     overheard_.retain_message(header->key.stream, sender, MessageType::block_symbol, body, symbol);
   }
 
   void on_captured_symbol(Neighbor sender, const SymbolHeader& header, const Buffer& symbol) {
+    part_relay_.on_upstream_message(sender, header.key);
     const PendingEntry* entry = table_.find_entry(header.key);
     if (entry != nullptr && entry->upstream.neighbor)
       return on_reception(sender, data_.on_captured_symbol(sender, header, symbol));
-    if (header.layer > 0 || !node_.router.get_neighbor_role(sender)) return;
+    if (header.layer > 0 || is_part_number(header.key.segment) ||
+        !node_.router.get_neighbor_role(sender))
+      return;
     if (!unrequested_.has_segment(header.key)) {
       if (get_cached_layer_count(header.key) > 0) return;
       const Result<StreamPtr> stream = node_.directory.find_stream(header.key.stream);
@@ -327,6 +358,7 @@ class Forwarder final : public SegmentTransport {
   void on_reception(Neighbor sender, const Reception& reception) {
     if (reception.entry == nullptr) return;
     requester_.on_reception(sender, reception);
+    if (reception.entry->parts != nullptr) table_.schedule_service(*reception.entry);
     if (reception.outcome >= BlockAssembler::Outcome::stored) notify_waiters(*reception.entry);
   }
 
@@ -348,10 +380,12 @@ class Forwarder final : public SegmentTransport {
   void service_entry(PendingEntry& entry) {
     speculation_gate_.return_token_if_found(entry);
     requester_.expire_waiters(entry);
+    if (!entry.is_part()) part_relay_.update_entry(entry);
     notify_waiters(entry);
-    if (entry.waiters.empty()) {
+    if (entry.waiters.empty() && !is_awaiting_parts(entry)) {
       requester_.cancel_request(entry);
       if (entry.get_complete_layer_count() > 0) assembler_.discard_symbols(entry.get_key());
+      part_relay_.release_entry(entry);
       return table_.erase_entry(entry);
     }
     if (const RequestTerms terms = entry.merge_terms(); !entry.is_satisfied(terms)) {
@@ -371,6 +405,8 @@ class Forwarder final : public SegmentTransport {
   }
 
   void request_segment(PendingEntry& entry, RequestTerms terms) {
+    // The layers that are still arriving in parts must not be requested again.
+    if (is_awaiting_parts(entry)) return;
     if (!speculation_gate_.try_admit_entry(entry)) return requester_.suspend_request(entry);
     entry.is_fetch_admitted = entry.is_fetch_admitted || is_phone_ ||
                               entry.segment_number == kAnySegment || !has_viewers_nearby() ||
@@ -378,9 +414,9 @@ class Forwarder final : public SegmentTransport {
     if (!entry.is_fetch_admitted)
       return table_.schedule_service(entry,
                                      environment_.now() + kTransportTuning.selection_interval);
-    if (!is_phone_) entry.state.bids = sum_bids(entry);
+    if (!is_phone_ && !entry.is_part()) entry.state.bids = sum_bids(entry);
     // The later waiters for a live segment would each need another request for their layers.
-    if (!is_phone_ && terms.playback_layer_count > 0 && !terms.is_urgent &&
+    if (!is_phone_ && terms.playback_layer_count > 0 && !terms.is_urgent && !entry.is_part() &&
         entry.state.estimate_publication_time(entry.segment_number) > environment_.now()) {
       const auto unpaid = std::ranges::find(entry.state.bids, 0.0F);
       terms.playback_layer_count =
@@ -437,6 +473,10 @@ class Forwarder final : public SegmentTransport {
 
   /// Repairs put video that is not served into the cache, and a client's record may be stale.
   Result<> check_local_request(const FetchRequest& request) const {
+    if (is_part_number(request.segment)) {
+      return make_error(ErrorCode::not_found,
+                        fmt::format("segment number {} is reserved", request.segment));
+    }
     if (is_phone_ || request.is_repair) return {};
     const Result<StreamPtr> served = node_.directory.find_stream(request.stream->id);
     if (!served)
@@ -449,8 +489,9 @@ class Forwarder final : public SegmentTransport {
   }
 
   tl::expected<StreamPtr, ErrorCode> find_requested_stream(const BlockRequest& request) {
-    auto served = find_served_stream(request.key);
-    if (served || !request.is_repair || served.error() == ErrorCode::not_ready ||
+    const PartId part = PartId::decode_number(request.key.segment);
+    auto served = find_served_stream({request.key.stream, part.segment});
+    if (served || !request.is_repair || part.count > 1 || served.error() == ErrorCode::not_ready ||
         !table_.is_within_share(request.key, false) ||
         node_.directory.is_segment_erased(request.key))
       return served;
@@ -573,6 +614,7 @@ class Forwarder final : public SegmentTransport {
       is_phone_};
   UpstreamRequester requester_ = create_upstream_requester(
       node_.config.role, environment_, node_.link, store_, assembler_, *selector_);
+  PartRelay part_relay_{environment_, table_, store_, requester_};
   std::vector<std::unique_ptr<FaceParts>> faces_;
   UnrequestedSymbols unrequested_;
   SymbolCapture capture_{environment_, node_.link,

@@ -42,6 +42,7 @@ void LocalContent::start_prefetch(PendingEntry& entry, SegmentKey key, unsigned 
 }
 
 void LocalContent::load_segment(PendingEntry& entry, const RequestTerms& terms) {
+  if (entry.is_part()) return;
   const unsigned requested_count = std::max(terms.playback_layer_count, terms.transfer_layer_count);
   const auto number =
       entry.segment_number == kAnySegment ? find_live_edge(entry, terms) : entry.segment_number;

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "forwarder/part_set.hpp"
 #include "forwarder/transport_tuning.hpp"
 
 namespace ridgecast {
@@ -13,6 +14,7 @@ LocalFetch::LocalFetch(Environment& environment, PendingTable& table, FetchReque
       stream_(std::move(request.stream)),
       segment_number_(request.segment),
       on_progress_(std::move(request.on_progress)),
+      on_parts_(std::move(request.on_parts)),
       on_done_(std::move(on_done)),
       callback_timer_(environment.scheduler, [this] { run_callbacks(); }),
       retry_timer_(environment.scheduler, [this] { on_retry_timer(); }) {
@@ -21,7 +23,8 @@ LocalFetch::LocalFetch(Environment& environment, PendingTable& table, FetchReque
            .is_urgent = request.is_urgent,
            .is_local = true,
            .is_repair = request.is_repair,
-           .is_handover = request.is_handover};
+           .is_handover = request.is_handover,
+           .needs_parts = on_parts_ != nullptr};
   const unsigned layer_count = std::min(request.layer_count, kMaxLayerCount);
   if (request.purpose == Purpose::playback) {
     terms.playback_layer_count = layer_count;
@@ -68,6 +71,7 @@ void LocalFetch::on_entry_updated() {
   // A base layer is not paced, and an urgent one would pause the viewers' enhancement layers.
   terms.is_urgent |=
       late_at_ && environment_.now() >= *late_at_ && entry.get_complete_layer_count() > 0;
+  if (has_new_parts()) callback_timer_.start_no_later_than(environment_.now());
   if (entry.segment == nullptr || callback_timer_.is_running()) return;
   if (entry.segment->get_complete_layer_count() > reported_layer_count_ ||
       entry.is_satisfied(terms)) {
@@ -81,7 +85,16 @@ void LocalFetch::on_request_failed(ErrorCode reason) {
   callback_timer_.start_after(0s);
 }
 
+bool LocalFetch::has_new_parts() const {
+  const PartSet* parts = get_entry().parts;
+  return on_parts_ && parts != nullptr && parts->get_revision() != reported_part_revision_;
+}
+
 void LocalFetch::run_callbacks() {
+  if (!result_ && has_new_parts()) {
+    reported_part_revision_ = get_entry().parts->get_revision();
+    on_parts_(get_entry().parts->list_parts());
+  }
   if (!result_ && get_entry().is_satisfied(terms)) {
     result_ = get_result(ErrorCode::not_found);
     detach_from_entry();

@@ -18,6 +18,7 @@ class LocalFetch final : public Waiter, public Operation {
  private:
   void attach_to_entry();
   void on_retry_timer();
+  bool has_new_parts() const;
   void run_callbacks();
   Result<Segment> get_result(ErrorCode reason_if_empty) const;
 
@@ -27,8 +28,10 @@ class LocalFetch final : public Waiter, public Operation {
   StreamPtr stream_;
   SegmentNumber segment_number_;
   std::function<void(const Segment&)> on_progress_;
+  std::function<void(std::vector<ReceivedPart>)> on_parts_;
   Callback<Segment> on_done_;
   unsigned reported_layer_count_ = 0;
+  unsigned reported_part_revision_ = 0;
   std::optional<Result<Segment>> result_;
   Timer callback_timer_;
   /// When half of the timeout of an interactive transfer has passed.

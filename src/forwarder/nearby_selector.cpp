@@ -62,7 +62,7 @@ class NearbySelector final : public UpstreamSelector {
                         scheduler_.now() - kMaxRequestLifetime;
     const bool is_custody =
         terms.playback_layer_count == 0 && is_target_given && terms.target != local_id_;
-    if (layer_count == 0 || is_new || is_custody) return std::nullopt;
+    if (layer_count == 0 || is_new || is_custody || entry.is_part()) return std::nullopt;
 
     NodeId target =
         scheduler_.now() < entry.state.holder_expiry ? entry.state.holder : stream.origin;

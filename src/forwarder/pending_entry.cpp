@@ -57,6 +57,7 @@ RequestTerms PendingEntry::merge_terms() const {
     merged.is_urgent |= terms.is_urgent;
     merged.is_repair |= terms.is_repair;
     merged.is_handover |= terms.is_handover;
+    merged.needs_parts |= terms.needs_parts;
   }
   return merged;
 }

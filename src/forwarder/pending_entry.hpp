@@ -4,6 +4,7 @@
 #include <boost/intrusive/set.hpp>
 
 #include "cache/cached_segment.hpp"
+#include "content/part_stream.hpp"
 #include "forwarder/recovery_state.hpp"
 #include "forwarder/stream_table.hpp"
 #include "forwarder/target_selection.hpp"
@@ -12,6 +13,7 @@
 namespace ridgecast {
 
 struct PendingEntry;
+class PartSet;
 class PendingTable;
 
 /// What one requester needs of a segment.
@@ -30,6 +32,8 @@ struct RequestTerms {
   /// See FetchRequest.
   bool is_repair = false;
   bool is_handover = false;
+  /// See BlockRequest.
+  bool needs_parts = false;
 };
 
 /// A local client or a downstream neighbour that waits for a segment. Pipelines only change its
@@ -80,17 +84,26 @@ struct UpstreamRequest {
   std::uint8_t ceiling = kMaxLayerCount;
   std::uint8_t refusal_count = 0;
   bool is_urgent = false;
+  bool needs_parts = false;
   /// The target, which may be this node, holds the segment, but its disk has yet to return it.
   bool is_target_stalled = false;
 };
 
-/// One requested segment or, with segment kAnySegment, the newest manifest of a live stream.
+/// One requested segment or part or, with segment kAnySegment, the newest manifest of a live
+/// stream.
 struct PendingEntry
     : boost::intrusive::set_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
   PendingEntry(PendingTable& owner, StreamState& stream_state, SegmentNumber number)
-      : table(owner), state(stream_state), segment_number(number) {}
+      : table(owner),
+        state(stream_state),
+        segment_number(PartId::decode_number(number).segment),
+        part_index(PartId::decode_number(number).index),
+        part_count(PartId::decode_number(number).count) {}
 
-  SegmentKey get_key() const { return {state.stream->id, segment_number}; }
+  SegmentKey get_key() const {
+    return {state.stream->id, PartId{segment_number, part_index, part_count}.encode_number()};
+  }
+  bool is_part() const { return part_count > 1; }
   unsigned get_complete_layer_count() const {
     return segment != nullptr ? segment->get_complete_layer_count() : 0;
   }
@@ -125,7 +138,10 @@ struct PendingEntry
 
   PendingTable& table;
   StreamState& state;
+  /// For a part, the number of its segment.
   SegmentNumber segment_number;
+  std::uint8_t part_index;
+  std::uint8_t part_count;
   std::uint8_t prefetched_layer_count = 0;
   /// See PhoneFetchLimiter.
   bool is_fetch_admitted = false;
@@ -144,6 +160,8 @@ struct PendingEntry
   TimePoint token_expiry;
   /// Pinned in the content store; null until the manifest is known.
   CachedSegment* segment = nullptr;
+  /// Set while the segment arrives in parts.
+  PartSet* parts = nullptr;
   boost::intrusive::list<Waiter, boost::intrusive::constant_time_size<false>> waiters;
   TargetSelection selection;
   UpstreamRequest upstream;

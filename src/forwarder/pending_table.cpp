@@ -73,7 +73,8 @@ void PendingTable::set_segment(PendingEntry& entry, CachedSegment& segment) {
   entry.segment = &segment;
   store_.pin_segment(segment);
   entry.state.highest_found_segment =
-      std::max(entry.state.highest_found_segment, segment.get_manifest()->key.segment);
+      std::max(entry.state.highest_found_segment,
+               PartId::decode_number(segment.get_manifest()->key.segment).segment);
 }
 
 void PendingTable::release_segment(PendingEntry& entry) {

@@ -13,9 +13,12 @@ TimePoint get_overdue_time(const PendingEntry& entry) {
   if (entry.segment != nullptr || entry.recovery.has_symbols() ||
       entry.segment_number == kAnySegment)
     return {};
-  const auto published_at = entry.state.estimate_publication_time(entry.segment_number);
-  // Long bursts wait for each other, so their transit time varies by as much again.
   const LivePath& path = entry.state.path;
+  const bool is_first_part_due = entry.upstream.needs_parts && entry.parts == nullptr;
+  const auto published_at = entry.state.estimate_publication_time(
+      is_first_part_due ? PartId{entry.segment_number, 0, path.part_count}.encode_number()
+                        : entry.get_key().segment);
+  // Long bursts wait for each other, so their transit time varies by as much again.
   const Duration transit_time =
       path.has_long_bursts ? 2 * path.get_bounded_transit_time()
                            : std::min(path.transit_time, kTransportTuning.max_usual_transit_time);

@@ -1,11 +1,12 @@
 #include "forwarder/stream_table.hpp"
 
+#include "content/part_stream.hpp"
 #include "forwarder/transport_tuning.hpp"
 
 namespace ridgecast {
 
 TimePoint StreamState::advance_edge(SegmentNumber segment, TimePoint published_at) {
-  if (edge && segment <= edge->segment) return published_at;
+  if (is_part_number(segment) || (edge && segment <= edge->segment)) return published_at;
   // An age omits the waits in drivers' queues, so a sample can only be late. One that is late by a
   // whole segment shows that the camera has paused.
   const Duration lateness =
@@ -16,6 +17,12 @@ TimePoint StreamState::advance_edge(SegmentNumber segment, TimePoint published_a
 }
 
 TimePoint StreamState::record_own_segment(SegmentNumber segment, TimePoint now) {
+  if (const PartId part = PartId::decode_number(segment); part.count > 1) {
+    path.part_count = part.count;
+    last_own_part_at = now;
+    return now;
+  }
+  if (last_own_part_at < now - kSegmentDuration) path.part_count = 1;
   const TimePoint due_at = estimate_publication_time(segment).value_or(now);
   if (edge && segment <= edge->segment) return std::min(due_at, now);
   if (is_backlog_pending(now) && segment < backlog.last_segment)
@@ -38,7 +45,9 @@ bool StreamState::is_speculative(SegmentNumber segment) const {
 
 std::optional<TimePoint> StreamState::estimate_publication_time(SegmentNumber segment) const {
   if (!edge) return std::nullopt;
-  return edge->published_at + (std::int64_t{segment} - edge->segment) * kSegmentDuration;
+  const PartId part = PartId::decode_number(segment);
+  return edge->published_at + (std::int64_t{part.segment} - edge->segment) * kSegmentDuration -
+         part.get_lead_time();
 }
 
 void StreamState::record_request(SegmentNumber segment, Duration expected_time, TimePoint now) {
@@ -68,8 +77,9 @@ void StreamState::record_arrival(SegmentNumber segment, TimePoint needed_at, Tim
   // The upper bound rises gradually, so that one outage does not pass for the path's transit time.
   const Duration max_time = std::clamp(path.transit_time + kSegmentDuration,
                                        LivePath::kMaxTransitTime, path.get_max_transit_time());
-  path.transit_time = std::min(
-      std::max(now - std::max(*published_at, needed_at), path.transit_time * 3 / 4), max_time);
+  // The peak decays once for each segment.
+  const Duration peak = path.transit_time * (PartId::decode_number(segment).index == 0 ? 3 : 4) / 4;
+  path.transit_time = std::min(std::max(now - std::max(*published_at, needed_at), peak), max_time);
 }
 
 StreamState::BroadcastNotice* StreamState::find_notice(SegmentNumber segment) {

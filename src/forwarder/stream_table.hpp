@@ -78,6 +78,8 @@ struct StreamState {
   /// When the edge was delivered, if it is part of a backlog of this node's camera.
   std::optional<TimePoint> backlog_delivered_at;
   Backlog backlog{};
+  /// When this node's camera last delivered a part.
+  TimePoint last_own_part_at = TimePoint::min();
   /// The highest segment that a pending entry has found.
   SegmentNumber highest_found_segment = 0;
   /// See SpeculationGate.

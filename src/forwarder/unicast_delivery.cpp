@@ -57,7 +57,8 @@ void UnicastDelivery::apply_request(const BlockRequest& request, TimePoint now) 
       .established_layer_count = std::min(request.established_layer_count, admitted_layer_count),
       .is_urgent = request.is_urgent,
       .is_repair = request.is_repair,
-      .is_handover = request.is_handover && !is_for_phone};
+      .is_handover = request.is_handover && !is_for_phone,
+      .needs_parts = request.needs_parts && flow_kind == FlowKind::pole};
   bid = is_for_phone ? 1 : request.bids[0];
   is_overdue_ = false;
   not_before = now;
@@ -117,9 +118,9 @@ bool UnicastDelivery::is_queued(const std::optional<QueuePosition>& position) co
 }
 
 PacketMask UnicastDelivery::get_unsent_mask(unsigned block) const {
-  const PacketMask all =
-      get_full_mask(get_entry().segment->get_manifest()->blocks[block].packet_count);
-  if (block >= first_whole_block_) return all;
+  const Manifest::Block& description = get_entry().segment->get_manifest()->blocks[block];
+  const PacketMask all = get_full_mask(description.packet_count);
+  if (block >= first_whole_block_) return description.layer < part_layer_count ? 0 : all;
   const auto partial = std::ranges::find(partial_blocks_, block, &PartialBlock::block);
   return partial == partial_blocks_.end() ? 0 : partial->mask & all;
 }

@@ -34,6 +34,7 @@ class UnicastDelivery final : public Waiter {
     return get_entry().upstream.is_target_stalled && !is_for_phone &&
            !get_entry().is_satisfied(terms);
   }
+  UnicastQueue& get_queue() const { return queue_; }
   bool is_sent_by(const UnicastQueue& queue) const { return &queue == &queue_; }
   FlowKey get_flow_key() const {
     return {get_entry().get_key().stream, flow_kind,
@@ -77,6 +78,8 @@ class UnicastDelivery final : public Waiter {
   std::uint8_t admitted_layer_count = 0;
   /// How many layers were cached when the request came.
   std::uint8_t hit_layer_count = 0;
+  /// How many layers the receiver gets in parts, and rebuilds. They are sent only if it lists them.
+  std::uint8_t part_layer_count = 0;
   std::uint8_t reported_ceiling = 0;
   bool has_reported_stall = false;
   bool is_for_phone = false;

@@ -286,7 +286,8 @@ std::optional<UnicastQueue::Batch> UnicastQueue::plan_batch(UnicastDelivery& del
       layer == 0 && is_burst_source(delivery) && entry.segment_number > entry.state.burst.segment)
     start = std::max(start, entry.state.burst.next_at);
   if (layer > 0 && is_playback && is_burst_source(delivery))
-    start = std::max(start, *delivery.get_entry().segment->published_at + layer * layer_interval_);
+    start = std::max(start, *delivery.get_entry().segment->published_at +
+                                layer * layer_interval_ / delivery.get_entry().part_count);
   if (start > now) {
     face_.schedule_poll(start);
     return std::nullopt;

@@ -13,7 +13,7 @@ bool exceeds_request(const RequestTerms& terms, const UpstreamRequest& upstream)
       std::max<unsigned>(upstream.transfer_layer_count, upstream.playback_layer_count > 0 ? 1 : 0);
   return terms.playback_layer_count > upstream.playback_layer_count ||
          terms.transfer_layer_count > certain_layer_count ||
-         (terms.is_urgent && !upstream.is_urgent);
+         (terms.is_urgent && !upstream.is_urgent) || (terms.needs_parts && !upstream.needs_parts);
 }
 
 template <typename Policy>
@@ -49,6 +49,7 @@ void UpstreamRequester::advance_request(PendingEntry& entry, const RequestTerms&
   upstream.playback_layer_count = terms.playback_layer_count;
   upstream.transfer_layer_count = terms.transfer_layer_count;
   upstream.is_urgent = terms.is_urgent;
+  upstream.needs_parts = terms.needs_parts;
   upstream.retry_at = scheduler_.now() + kTransportTuning.selection_interval;
   if (refusal_policy_->should_defer_request(entry)) return;
   if (upstream.neighbor) check_neighbor(entry);
@@ -96,7 +97,8 @@ void UpstreamRequester::send_request(PendingEntry& entry, const RequestTerms& te
       .viewer_count = terms.viewer_count,
       .bids = entry.state.bids,
       .is_repair = terms.is_repair,
-      .is_handover = terms.is_handover};
+      .is_handover = terms.is_handover,
+      .needs_parts = terms.needs_parts};
   std::uint8_t layer_count = std::max(request.playback_layer_count, request.transfer_layer_count);
   if (entry.selection.copy.is_in_use())
     layer_count = std::min(layer_count, entry.selection.copy.layer_count);
@@ -120,6 +122,14 @@ void UpstreamRequester::suspend_request(PendingEntry& entry) {
   cancel_request(entry);
   change_neighbor(entry, std::nullopt);
   entry.selection.search.operation.reset();
+}
+
+void UpstreamRequester::record_implied_request(PendingEntry& entry) {
+  RecoveryState& recovery = entry.recovery;
+  if (recovery.get_sequence() == 0) recovery.record_request(scheduler_.now());
+  recovery.record_reply();
+  recovery.record_status({.sequence = recovery.get_sequence()}, false, scheduler_.now());
+  entry.upstream.retry_at = get_recovery_policy(entry).compute_repair_time(entry);
 }
 
 void UpstreamRequester::on_status(PendingEntry& entry, Neighbor sender, const BlockStatus& status) {
@@ -146,7 +156,7 @@ void UpstreamRequester::apply_ceiling(PendingEntry& entry, std::uint8_t ceiling)
   }
   entry.upstream.ceiling = ceiling;
   // An earlier request may have gone to the holder of fewer layers.
-  if (entry.created_at >= entry.state.fuller_holder_found_at &&
+  if (!entry.is_part() && entry.created_at >= entry.state.fuller_holder_found_at &&
       refusal_policy_->is_ceiling_lasting(entry))
     entry.state.record_ceiling(entry.segment_number, ceiling, scheduler_.now());
 }
@@ -179,7 +189,7 @@ void UpstreamRequester::on_reception(Neighbor sender, const Reception& reception
   refusal_policy_->record_progress(entry);
   if (reception.symbol_layer == 0U && entry.recovery.has_symbols()) {
     entry.table.get_ingress_schedule().record_reception(entry, now);
-    if (!had_symbols) entry.state.record_arrival(entry.segment_number, entry.created_at, now);
+    if (!had_symbols) entry.state.record_arrival(entry.get_key().segment, entry.created_at, now);
   }
   if (is_target_exhausted(entry)) entry.upstream.retry_at = now;
   entry.table.schedule_service(entry, entry.upstream.retry_at);

@@ -26,6 +26,8 @@ class UpstreamRequester {
   void cancel_request(const PendingEntry& entry);
   /// Cancels the request and any search, until the next call of update_request().
   void suspend_request(PendingEntry& entry);
+  /// Treats the request in `entry.upstream` as one that its neighbour has just accepted.
+  void record_implied_request(PendingEntry& entry);
   void on_status(PendingEntry& entry, Neighbor sender, const BlockStatus& status);
   void on_reception(Neighbor sender, const Reception& reception);
 

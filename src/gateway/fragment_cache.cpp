@@ -1,6 +1,7 @@
 #include "gateway/fragment_cache.hpp"
 
 #include "media/format/fragmented_mp4.hpp"
+#include "media/format/segment_parts.hpp"
 #include "media/format/signed_mp4.hpp"
 #include "media/format/thinned_base.hpp"
 
@@ -59,6 +60,41 @@ Result<Fragment> FragmentCache::get_thinned_fragment(const Segment& segment,
   });
 }
 
+Result<Fragment> FragmentCache::get_slice_fragment(const Segment& segment,
+                                                   std::span<const ReceivedPart> parts,
+                                                   SegmentSlice slice) {
+  const SegmentKey key = segment.manifest->key;
+  const PartId part = PartId::decode_number(key.segment);
+  const auto find_slice = [&](std::size_t layer_count) {
+    return find_fragment(key, part.segment, layer_count, /*is_padded=*/false, /*is_thinned=*/false,
+                         slice);
+  };
+  if (const auto* found = find_slice(segment.layers.size())) return *found;
+  evict_unused_entries();
+  const std::size_t layer_count = used_bytes_ < capacity_bytes_ ? segment.layers.size() : 1;
+  if (const auto* found = find_slice(layer_count)) return *found;
+
+  std::vector<std::vector<Bytes>> part_payloads(part.index + 1);
+  for (std::size_t index = 0; index <= part.index; ++index) {
+    if (index < part.index &&
+        (index >= parts.size() || parts[index].segment.layers.size() < layer_count))
+      return make_error(ErrorCode::not_ready, "an earlier part of the segment is missing");
+    for (unsigned layer = 0; layer < layer_count; ++layer) {
+      part_payloads[index].push_back(
+          assemble_layer(index < part.index ? parts[index].segment : segment, layer));
+    }
+  }
+  return media::join_part_payloads(part_payloads)
+      .and_then([&](const std::vector<Bytes>& payloads) {
+        return media::build_media_slice(payloads, part.segment, slice);
+      })
+      .map([&](Bytes bytes) {
+        Fragment fragment = insert_fragment(key, part.segment, layer_count, std::move(bytes));
+        entries_.back().slice = slice;
+        return fragment;
+      });
+}
+
 Fragment FragmentCache::insert_fragment(SegmentKey key, SegmentNumber timeline_index,
                                         std::size_t layer_count, Bytes bytes,
                                         std::optional<bool> is_padded, bool is_thinned) {
@@ -72,10 +108,10 @@ Fragment FragmentCache::insert_fragment(SegmentKey key, SegmentNumber timeline_i
 
 const Fragment* FragmentCache::find_fragment(SegmentKey key, SegmentNumber timeline_index,
                                              std::size_t layer_count, bool is_padded,
-                                             bool is_thinned) const {
+                                             bool is_thinned, SegmentSlice slice) const {
   // Most requests are for the newest live segments.
   const auto found = std::find_if(entries_.rbegin(), entries_.rend(), [&](const Entry& entry) {
-    return entry.key == key && entry.timeline_index == timeline_index &&
+    return entry.key == key && entry.slice == slice && entry.timeline_index == timeline_index &&
            entry.fragment.layer_count == layer_count && entry.fragment.is_thinned == is_thinned &&
            entry.is_padded.value_or(is_padded) == is_padded;
   });

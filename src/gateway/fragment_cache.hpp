@@ -1,6 +1,6 @@
 #pragma once
 
-#include "content/segment.hpp"
+#include "content/segment_slice.hpp"
 #include "gateway/http/exchange.hpp"
 
 namespace ridgecast::gateway {
@@ -29,6 +29,10 @@ class FragmentCache {
   /// Returns the thinned base layer, without the manifest, so that nobody can offer it as a copy.
   /// Fails unless the manifest lists its digest.
   Result<Fragment> get_thinned_fragment(const Segment& segment, SegmentNumber timeline_index);
+  /// Returns `slice` of a live segment, without a manifest. `segment` is the whole segment, or the
+  /// part of `parts` that is `slice`.
+  Result<Fragment> get_slice_fragment(const Segment& segment, std::span<const ReceivedPart> parts,
+                                      SegmentSlice slice);
 
  private:
   /// Stands for a thumbnail in an entry's layer count.
@@ -40,10 +44,11 @@ class FragmentCache {
     /// Absent if the segment needs no padding, so that the fragment serves either request.
     std::optional<bool> is_padded;
     Fragment fragment;
+    SegmentSlice slice;
   };
   const Fragment* find_fragment(SegmentKey key, SegmentNumber timeline_index,
                                 std::size_t layer_count, bool is_padded = false,
-                                bool is_thinned = false) const;
+                                bool is_thinned = false, SegmentSlice slice = {}) const;
   Fragment insert_fragment(SegmentKey key, SegmentNumber timeline_index, std::size_t layer_count,
                            Bytes bytes, std::optional<bool> is_padded = {},
                            bool is_thinned = false);

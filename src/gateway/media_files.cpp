@@ -37,6 +37,15 @@ Result<Fragment> MediaFiles::get_fragment(const Segment& segment, SegmentNumber 
   return fragment;
 }
 
+Result<Fragment> MediaFiles::get_slice_fragment(const Segment& segment,
+                                                std::span<const ReceivedPart> parts,
+                                                SegmentSlice slice) {
+  Result<Fragment> fragment = fragments_.get_slice_fragment(segment, parts, slice);
+  if (fragment) counters_.increment("gateway.segment_slices");
+  if (fragment && slice.is_last()) counters_.increment(kSegmentCounterNames[fragment->layer_count]);
+  return fragment;
+}
+
 Result<Fragment> MediaFiles::get_thinned_fragment(const Segment& segment,
                                                   SegmentNumber timeline_index) {
   Result<Fragment> fragment = fragments_.get_thinned_fragment(segment, timeline_index);

@@ -19,6 +19,9 @@ class MediaFiles {
     return fragments_.get_thumbnail(segment);
   }
   Result<Fragment> get_thinned_fragment(const Segment& segment, SegmentNumber timeline_index);
+  /// The last slice of a segment counts as one segment served.
+  Result<Fragment> get_slice_fragment(const Segment& segment, std::span<const ReceivedPart> parts,
+                                      SegmentSlice slice);
 
  private:
   Counters& counters_;

@@ -16,12 +16,13 @@ class PageSocket final : public http::WebSocketSession, PageLink {
  public:
   PageSocket(http::WebSocket& socket, PageService& pages, MediaFiles& media_files,
              sharing::PhoneCopies* phones, const std::optional<cell::Client>& client,
-             std::optional<std::size_t> address_hash, bool has_access_radio)
+             std::optional<std::size_t> address_hash, bool has_access_radio, bool accepts_slices)
       : socket_(socket),
         media_files_(media_files),
         phones_(phones),
         address_hash_(address_hash),
-        needs_receipts_(!client || !has_access_radio) {
+        needs_receipts_(!client || !has_access_radio),
+        accepts_slices_(accepts_slices) {
     session_.emplace(pages, static_cast<PageLink&>(*this), client);
   }
 
@@ -75,19 +76,30 @@ class PageSocket final : public http::WebSocketSession, PageLink {
   Result<SegmentMessage> send_segment(SegmentMessage header, const PlayerResponse& response,
                                       bool is_sound_only) override {
     const auto fragment =
-        response.is_thinned
+        !response.slice.is_whole()
+            ? media_files_.get_slice_fragment(*response.segment, response.parts, response.slice)
+        : response.is_thinned
             ? media_files_.get_thinned_fragment(*response.segment, header.number)
             : media_files_.get_fragment(*response.segment, header.number, is_sound_only);
     if (!fragment) return tl::unexpected(fragment.error());
     const ByteSpan bytes = *fragment->body;
     header.layer_count = fragment->layer_count;
     header.is_thinned = fragment->is_thinned;
-    header.size = bytes.size();
+    // It is no part of the fragment, which earlier pages may have got without it.
+    Bytes manifest_box;
+    header.has_manifest = !response.slice.is_whole() && response.whole_manifest;
+    if (header.has_manifest)
+      media::append_signed_packets(manifest_box, response.whole_manifest->packet);
+    header.size = bytes.size() + manifest_box.size();
     socket_.set_access_category(response.category);
     queue_text(encode_pole_message(header));
     for (std::size_t offset = 0; offset < bytes.size(); offset += kMaxPartSize) {
       queue_binary(BinaryType::segment_part, fragment->body,
                    bytes.subspan(offset, std::min(kMaxPartSize, bytes.size() - offset)));
+    }
+    if (header.has_manifest) {
+      const auto body = std::make_shared<const Bytes>(std::move(manifest_box));
+      queue_binary(BinaryType::segment_part, body, *body);
     }
     if (needs_receipts_) {
       if (unconfirmed_sizes_.size() == kMaxUnconfirmedCount) unconfirmed_sizes_.pop_front();
@@ -108,6 +120,8 @@ class PageSocket final : public http::WebSocketSession, PageLink {
   bool is_progress_visible() const override { return !needs_receipts_; }
 
   std::optional<std::size_t> get_address_hash() const override { return address_hash_; }
+
+  bool accepts_slices() const override { return accepts_slices_; }
 
   void abort_connection() override { socket_.abort_connection(); }
 
@@ -138,6 +152,7 @@ class PageSocket final : public http::WebSocketSession, PageLink {
   std::optional<std::size_t> address_hash_;
   /// Off the access radio, TCP's acknowledgements may come from a proxy, which hides a slow link.
   bool needs_receipts_;
+  bool accepts_slices_;
   std::deque<std::size_t> unconfirmed_sizes_;
   /// The receipts and chunks that the pole has asked for, which are exempt from the rate limit.
   std::size_t expected_reply_count_ = 0;
@@ -150,12 +165,13 @@ class PageSocket final : public http::WebSocketSession, PageLink {
 void open_page_socket(http::Exchange& exchange, PageService& pages, MediaFiles& media_files,
                       sharing::PhoneCopies* phones, std::optional<cell::Client> client,
                       std::optional<std::size_t> address_hash, bool has_access_radio) {
+  const bool accepts_slices = exchange.get_request().query.contains("slices");
   exchange.accept_websocket(sharing::kChunkHeaderSize + kMaxPartSize,
                             [&pages, &media_files, phones, client = std::move(client), address_hash,
-                             has_access_radio](http::WebSocket& socket) {
+                             has_access_radio, accepts_slices](http::WebSocket& socket) {
                               return std::make_unique<PageSocket>(socket, pages, media_files,
                                                                   phones, client, address_hash,
-                                                                  has_access_radio);
+                                                                  has_access_radio, accepts_slices);
                             });
 }
 

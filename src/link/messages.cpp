@@ -18,9 +18,12 @@ constexpr std::uint8_t kHandoverFlag = 8;
 constexpr std::uint8_t kListenerFlag = 1;
 constexpr std::uint8_t kRelayFlag = 2;
 constexpr std::uint8_t kCapturedBlocksFlag = 4;
+constexpr std::uint8_t kNeedsPartsFlag = 8;
 /// A manifest's flags.
 constexpr std::uint8_t kLongBurstsFlag = 1;
 constexpr std::uint8_t kAfterSymbolsFlag = 2;
+constexpr std::uint8_t kTwoPartsFlag = 4;
+constexpr std::uint8_t kFourPartsFlag = 8;
 constexpr Duration kUnknownAge = 65535ms;
 
 using HeaderBytes = boost::container::static_vector<std::uint8_t, kMaxHeaderSize>;
@@ -94,7 +97,9 @@ Frame build_manifest_frame(const ManifestHeader& header, Buffer manifest) {
   write_milliseconds(writer, header.path.transit_time);
   writer.write_integer(header.path.first_segment);
   writer.write_integer<std::uint8_t>((header.path.has_long_bursts ? kLongBurstsFlag : 0) |
-                                     (header.is_after_symbols ? kAfterSymbolsFlag : 0));
+                                     (header.is_after_symbols ? kAfterSymbolsFlag : 0) |
+                                     (header.path.part_count == 2 ? kTwoPartsFlag : 0) |
+                                     (header.path.part_count == 4 ? kFourPartsFlag : 0));
   return build_frame(MessageType::manifest, body, std::move(manifest));
 }
 
@@ -105,6 +110,7 @@ std::optional<ManifestHeader> decode_manifest_header(ByteSpan body) {
                         {read_milliseconds(reader), reader.read_integer<SegmentNumber>()}};
   const auto flags = reader.read_integer<std::uint8_t>();
   header.path.has_long_bursts = (flags & kLongBurstsFlag) != 0;
+  header.path.part_count = (flags & kFourPartsFlag) != 0 ? 4 : (flags & kTwoPartsFlag) != 0 ? 2 : 1;
   header.is_after_symbols = (flags & kAfterSymbolsFlag) != 0;
   header.path.transit_time = std::min(header.path.transit_time, header.path.get_max_transit_time());
   if (header.age == kUnknownAge) header.age.reset();
@@ -126,7 +132,8 @@ Bytes encode_block_request(const BlockRequest& request) {
       (request.has_manifest ? kHasManifestFlag : 0));
   writer.write_integer<std::uint8_t>((request.is_listener ? kListenerFlag : 0) |
                                      (request.is_relay ? kRelayFlag : 0) |
-                                     (request.has_captured_blocks ? kCapturedBlocksFlag : 0));
+                                     (request.has_captured_blocks ? kCapturedBlocksFlag : 0) |
+                                     (request.needs_parts ? kNeedsPartsFlag : 0));
   write_milliseconds(writer, request.lifetime);
   writer.write_integer(request.viewer_count);
   for (const float bid : request.bids) writer.write_integer(encode_magnitude(bid));
@@ -156,6 +163,7 @@ std::optional<BlockRequest> decode_block_request(ByteSpan body) {
   request.is_listener = (capture_flags & kListenerFlag) != 0;
   request.is_relay = (capture_flags & kRelayFlag) != 0;
   request.has_captured_blocks = (capture_flags & kCapturedBlocksFlag) != 0;
+  request.needs_parts = (capture_flags & kNeedsPartsFlag) != 0;
   request.lifetime = read_milliseconds(reader);
   request.viewer_count = reader.read_integer<std::uint16_t>();
   for (float& bid : request.bids) bid = decode_magnitude(reader.read_integer<std::uint8_t>());

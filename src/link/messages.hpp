@@ -89,6 +89,8 @@ struct BlockRequest {
   /// With no manifest: `missing` covers the blocks from 0 up of which the sender has captured
   /// symbols. All later blocks are requested too.
   bool has_captured_blocks = false;
+  /// The request also stands for the segment's parts; see PartRelay. It counts only from a pole.
+  bool needs_parts = false;
 
   /// Returns false if the request only asks again for lost packets.
   bool is_initial() const { return !has_manifest || sequence == 1; }

@@ -49,6 +49,7 @@ Milliseconds clamp(Milliseconds value, Milliseconds low, Milliseconds high) {
 void PlayerPolicy::start_watching(Milliseconds now, int first_segment) {
   begin_request(ViewerState::starting, now);
   next_segment_ = first_segment;
+  next_quarter_ = 0;
   buffer_end_ = changed_at_ = now;
   next_attempt_at_ = get_min(next_attempt_at_, now + kMinReplyTimeout);
 }
@@ -123,7 +124,8 @@ bool PlayerPolicy::try_accept_segment(Milliseconds now, const SegmentTiming& tim
   const bool is_first_header = live_origin_ == kNever;
   const Milliseconds origin = timing.header_received_at - timing.live_position;
   live_origin_ = get_min(live_origin_, origin);
-  const Milliseconds position = timing.number * kSegmentTime;
+  const Milliseconds position =
+      timing.number * kSegmentTime + timing.first_quarter * kSegmentTime / kQuarterCount;
   // The pole chooses another start if this one was within the limit until its transfer.
   const bool is_live_start = state_ == ViewerState::starting && next_segment_ == kDefaultSegment &&
                              timing.live_position - position <= timing.max_delay;
@@ -145,14 +147,15 @@ bool PlayerPolicy::try_accept_segment(Milliseconds now, const SegmentTiming& tim
 }
 
 void PlayerPolicy::on_segment(Milliseconds now, int number, bool is_jump, Milliseconds start_time,
-                              Milliseconds play_time) {
+                              Milliseconds play_time, int end_quarter) {
   if (state_ == ViewerState::idle) return;
   is_refused_ = is_receiving_ = false;
   is_paced_ = state_ != ViewerState::starting && now > segment_received_at_ + kMinSilence / 2;
   segment_received_at_ = now;
   if (is_jump && next_segment_ != kDefaultSegment && number > next_segment_)
     meter_.record_skip((number - next_segment_) * kSegmentTime);
-  next_segment_ = number + 1;
+  next_segment_ = number + end_quarter / kQuarterCount;
+  next_quarter_ = end_quarter % kQuarterCount;
   fallback_segment_ = kDefaultSegment;
   if (state_ == ViewerState::paused) {
     buffer_end_ = (is_jump ? changed_at_ : buffer_end_) + play_time;
@@ -173,7 +176,7 @@ void PlayerPolicy::on_segment(Milliseconds now, int number, bool is_jump, Millis
 
 Action PlayerPolicy::poll_action(Milliseconds now, bool has_next_copy) {
   timeout_ = kNever;
-  const Action action = poll_playback(now, has_next_copy);
+  const Action action = poll_playback(now, has_next_copy && next_quarter_ == 0);
   return action != Action::none ? action : poll_connection(now);
 }
 
@@ -258,7 +261,8 @@ PlayerStatus PlayerPolicy::get_status(Milliseconds now) const {
           next_segment_,
           get_buffered_time(now),
           is_waiting ? now - changed_at_ : 0,
-          outage_time_};
+          outage_time_,
+          next_quarter_};
 }
 
 Milliseconds PlayerPolicy::get_buffered_time(Milliseconds now) const {

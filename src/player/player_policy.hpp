@@ -9,6 +9,8 @@ namespace ridgecast::player {
 inline constexpr int kDefaultSegment = -1;
 
 inline constexpr Milliseconds kSegmentTime = 2000;
+/// A live segment can arrive in slices, each of one or more quarters.
+inline constexpr int kQuarterCount = 4;
 
 /// A page waits for the delay that its pole asks for only until this long after the tap.
 inline constexpr Milliseconds kMaxStartTime = 1500;
@@ -38,6 +40,8 @@ struct PlayerStatus {
   /// From its first unanswered message to its last failed attempt, if it has just reconnected. It
   /// is a lower bound of the time for which the phone had no pole.
   Milliseconds outage_time = 0;
+  /// How many quarters of `next_segment` it has.
+  int next_quarter = 0;
 };
 
 /// The timing fields of a segment's header.
@@ -48,6 +52,7 @@ struct SegmentTiming {
   Milliseconds live_position = 0;
   /// The highest live delay at which playback may resume with this segment, or 0 for no limit.
   Milliseconds max_delay = 0;
+  int first_quarter = 0;
 };
 
 enum class Action : unsigned char {
@@ -107,8 +112,9 @@ class PlayerPolicy {
   /// has yet to start, it then waits for `start_time`: the arrival of the segment's header plus its
   /// hold time. A later segment can only shorten that wait.
   /// The segment lasts for `play_time`, which depends on its start offset and its playback rate.
+  /// With a lower `end_quarter`, it is a slice, and the rest of the segment follows.
   void on_segment(Milliseconds now, int number, bool is_jump, Milliseconds start_time,
-                  Milliseconds play_time = kSegmentTime);
+                  Milliseconds play_time = kSegmentTime, int end_quarter = kQuarterCount);
   /// The caller keeps the base layer of segment `number` for Action::load_copy.
   void on_fallback(int number) { fallback_segment_ = number; }
   /// Takes the flag of a segment's header. On a busy radio, early pings would delay segments.
@@ -159,6 +165,7 @@ class PlayerPolicy {
   ViewerState state_ = ViewerState::idle;
   int request_id_ = 0;
   int next_segment_ = kDefaultSegment;
+  int next_quarter_ = 0;
   /// When the buffer runs out, unless the state is `paused`.
   Milliseconds buffer_end_ = 0;
   /// When the state last changed.

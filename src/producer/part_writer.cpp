@@ -30,19 +30,25 @@ Result<std::optional<SegmentKey>> PartWriter::append_part(std::vector<Bytes> pay
                                                             feed->name.to_uri(), payloads.size()));
   }
   const std::size_t index = parts_.size();
+  const Result<media::SegmentSamples> base =
+      media::decode_layer_payload(payloads.empty() ? Bytes() : payloads.front());
+  if (!base) return tl::unexpected(base.error());
   parts_.push_back(std::move(payloads));
   // A part cannot be decoded without the earlier ones.
-  if (!feed || signed_count_ != index) return std::nullopt;
+  if (!feed || signed_count_ != index ||
+      base->video_frames.size() != media::kFramesPerSegment / part_count_)
+    return std::nullopt;
   const SegmentKey key{feed->id, status.segment_count};
   // The previous segment was not appended, so its parts have the names that these would get.
-  if (index == 0 && signed_key_ == key) return std::nullopt;
+  if ((index == 0 && signed_key_ == key) || key.segment >= kMaxPartedSegmentCount)
+    return std::nullopt;
 
-  const StreamPtr stream = derive_part_stream(*feed, part_count_);
+  const PartId id{key.segment, static_cast<std::uint8_t>(index),
+                  static_cast<std::uint8_t>(part_count_)};
   const Result<Segment> part =
-      package_segment(*stream, get_part_number(key.segment, index, part_count_), parts_.back(),
-                      publisher_, status.packet_size);
+      package_part(*feed, id, parts_.back(), publisher_, status.packet_size);
   if (!part) return tl::unexpected(part.error());
-  transport_.insert_segment(stream, *part);
+  transport_.insert_segment(feed, *part);
   signed_key_ = key;
   ++signed_count_;
   return key;

@@ -15,8 +15,9 @@ class PartWriter {
 
   /// Adds the next part, with one payload for each layer. Returns the key of the segment to which
   /// it belongs if the part was published. It is not published while the feed has no version, or if
-  /// its name has been used; the segment still includes it.
+  /// its name has been used, or if it is the short end of the feed; the segment still includes it.
   Result<std::optional<SegmentKey>> append_part(std::vector<Bytes> payloads);
+  bool has_parts() const { return !parts_.empty(); }
   /// Returns the join of the parts since the previous call. Append exactly that as the segment, so
   /// that it cannot contradict them.
   Result<std::vector<Bytes>> take_segment_payloads();

@@ -80,10 +80,10 @@ class GatewaySite:
         self.crew.publish_clip(CLIP, "--title", CLIP_TITLE)
         self.gateway.wait_for_name(CLIP)
 
-    def start_camera(self, video: Path = SAMPLE_VIDEO) -> subprocess.Popen[bytes]:
+    def start_camera(self, video: Path = SAMPLE_VIDEO, *options: object) -> subprocess.Popen[bytes]:
         return self.crew.start_command(
             *("publish", FEED, video, "--live", "--loop"),
-            *("--preset", "light", "--title", "Main stage"),
+            *("--preset", "light", "--title", "Main stage", *options),
         )
 
     def describe_stream(self, name: str) -> Any:

@@ -102,7 +102,7 @@ def measure_traffic(site: Site) -> dict[str, float]:
     requests, downloaded_bytes = b"", 0
     for connection in proxy.connections:
         uploaded, downloaded = bytes(connection.uploaded), bytes(connection.downloaded)
-        if b"GET /channel " in uploaded:
+        if b"GET /channel?" in uploaded:
             uploaded = truncate_channel(uploaded, sent_count, is_masked=True)
             downloaded = truncate_channel(downloaded, len(log) - sent_count, is_masked=False)
         requests += uploaded
@@ -120,7 +120,7 @@ def measure_traffic(site: Site) -> dict[str, float]:
     assert segment_bytes <= 1.001 * sum(message["size"] for message in segments)
     return {
         "http_requests": len(paths),
-        "channels": paths.count(b"/channel"),
+        "channels": paths.count(b"/channel?slices=1"),
         "sent_messages": sent_count - len(sent_receipt_sizes),
         "sent_bytes": len(requests) - sum(sent_receipt_sizes),
         "segments": len(segments),

@@ -4,6 +4,8 @@
 
 #include "content/sample_site.hpp"
 #include "media/format/sample_frames.hpp"
+#include "media/format/segment_parts.hpp"
+#include "media/format/signed_mp4.hpp"
 
 namespace ridgecast::gateway {
 namespace {
@@ -18,6 +20,30 @@ Segment create_video_segment() {
   std::vector<Bytes> payloads = media::build_payloads();
   payloads.resize(kMaxLayerCount, Bytes(payloads.back()));
   return create_segment(payloads);
+}
+
+TEST(FragmentCacheTest, APartGivesTheSameFragmentAsThatSliceOfItsSegment) {
+  const SampleSite site;
+  const StreamPtr stream = sign_stream(SampleSite::describe_clip(), site.publisher).value();
+  const std::vector<Bytes> payloads = media::build_thinnable_payloads();
+  const auto part_payloads = media::split_into_parts(payloads, 4).value();
+  FragmentCache cache(1 << 20);
+  std::vector<ReceivedPart> parts;
+  Bytes copy;
+  for (std::uint8_t index = 0; index < 4; ++index) {
+    const PartId id{0, index, 4};
+    const Segment part = package_part(*stream, id, part_payloads[index], site.publisher).value();
+    const SegmentSlice slice = SegmentSlice::from_part(id);
+    EXPECT_EQ(cache.get_slice_fragment(part, {}, slice).has_value(), index == 0);
+    const http::Body body = cache.get_slice_fragment(part, parts, slice).value().body;
+    EXPECT_EQ(*body, *cache.get_slice_fragment(create_segment(payloads), {}, slice).value().body);
+    ByteWriter(copy).write_bytes(*body);
+    parts.push_back({part});
+  }
+  EXPECT_EQ(media::parse_signed_file(copy).value().payloads, payloads);
+  // A feed can end with one of its parts, which leaves no samples for the rest of that segment.
+  EXPECT_EQ(
+      cache.get_slice_fragment(create_segment(part_payloads[0]), {}, {1}).value().body->size(), 8);
 }
 
 TEST(FragmentCacheTest, PlayersOnOneTimelineShareOneBody) {

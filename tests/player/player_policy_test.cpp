@@ -51,6 +51,20 @@ class PlayerPolicyTest : public testing::Test {
   int copy_count = 0;
 };
 
+TEST_F(PlayerPolicyTest, ASliceAdvancesTheQuarterAndNoCopyFollowsIt) {
+  start_playing(1);
+  policy.on_segment(now, 1, false, now, 500, 1);
+  EXPECT_EQ(policy.get_status(now).next_segment, 1);
+  EXPECT_EQ(policy.get_status(now).next_quarter, 1);
+  EXPECT_EQ(policy.get_status(now).buffered_time, 2500);
+  copy_count = 2;
+  EXPECT_THAT(run_until(2400),
+              testing::Not(testing::Contains(testing::Pair(testing::_, Action::load_copy))));
+  policy.on_segment(now, 1, false, now, 1500);
+  EXPECT_EQ(policy.get_status(now).next_segment, 2);
+  EXPECT_EQ(policy.get_status(now).next_quarter, 0);
+}
+
 TEST_F(PlayerPolicyTest, AnIdlePagePingsEveryFourSecondsAndSeldomNeedsAnAnswer) {
   open_connection();
   EXPECT_THAT(run_until(17'000), ElementsAre(TimedAction(4000, Action::send_status),

@@ -26,7 +26,6 @@ class PartWriterTest : public testing::Test {
             .value();
     mesh.run_until([&] { return publication->get_status().stream != nullptr; });
     feed = publication->get_status().stream;
-    part_stream = derive_part_stream(*feed, kPartCount);
     writer = std::make_unique<PartWriter>(*publication, mesh.get_node(camera).get_transport(),
                                           publisher, kPartCount);
   }
@@ -34,11 +33,19 @@ class PartWriterTest : public testing::Test {
   /// Publishes segment `number` in parts, and returns them as the camera's node serves them.
   std::vector<Segment> publish_parts(SegmentNumber number, const std::vector<Bytes>& source) {
     std::vector<Segment> parts;
+    const OperationHandle fetch = mesh.get_node(camera).get_transport().fetch_segment(
+        {.stream = feed,
+         .segment = number,
+         .on_parts =
+             [&](std::vector<ReceivedPart> received) {
+               parts.clear();
+               for (ReceivedPart& part : received) parts.push_back(std::move(part.segment));
+             }},
+        [](const Result<Segment>&) {});
     const auto part_payloads = media::split_into_parts(source, kPartCount).value();
     for (const std::vector<Bytes>& part : part_payloads) {
       EXPECT_EQ(writer->append_part(part).value(), (SegmentKey{feed->id, number}));
-      const SegmentNumber part_number = get_part_number(number, parts.size(), kPartCount);
-      parts.push_back(mesh.fetch_segment(camera, {part_stream, part_number}).value());
+      mesh.run_for(10ms);
     }
     return parts;
   }
@@ -54,22 +61,23 @@ class PartWriterTest : public testing::Test {
   std::vector<Bytes> payloads = media::build_thinnable_payloads();
   std::unique_ptr<Publication> publication;
   StreamPtr feed;
-  StreamPtr part_stream;
   std::unique_ptr<PartWriter> writer;
 };
 
-TEST_F(PartWriterTest, APartVerifiesOnlyAsAPartOfItsFeedAndPartCount) {
+TEST_F(PartWriterTest, APartVerifiesOnlyAsThatPartOfItsFeedAndPartCount) {
   const Segment part = publish_parts(0, payloads)[1];
-  const ManifestPtr manifest = verify_manifest(*part_stream, part.manifest->packet).value();
-  EXPECT_EQ(manifest->key, (SegmentKey{part_stream->id, 1}));
+  const PartId id{0, 1, kPartCount};
+  const ManifestPtr manifest = verify_part_manifest(*feed, id, part.manifest->packet).value();
+  EXPECT_EQ(manifest->key, (SegmentKey{feed->id, id.encode_number()}));
   EXPECT_TRUE(verify_layer(*manifest, 1, part.layers.at(1)));
   EXPECT_FALSE(verify_manifest(*feed, part.manifest->packet));
-  EXPECT_FALSE(verify_manifest(*derive_part_stream(*feed, 2), part.manifest->packet));
-  EXPECT_FALSE(verify_manifest(*part_stream, complete_segment(0).manifest->packet));
+  EXPECT_FALSE(verify_part_manifest(*feed, {0, 1, 2}, part.manifest->packet));
+  EXPECT_FALSE(verify_part_manifest(*feed, {0, 2, kPartCount}, part.manifest->packet));
+  EXPECT_FALSE(
+      verify_part_manifest(*feed, {0, 0, kPartCount}, complete_segment(0).manifest->packet));
 
-  const Segment forged =
-      package_segment(*part_stream, 1, payloads, mesh.create_publisher()).value();
-  EXPECT_EQ(verify_manifest(*part_stream, forged.manifest->packet).error().code,
+  const Segment forged = package_part(*feed, id, payloads, mesh.create_publisher()).value();
+  EXPECT_EQ(verify_part_manifest(*feed, id, forged.manifest->packet).error().code,
             ErrorCode::unauthorized);
 }
 
@@ -78,18 +86,26 @@ TEST_F(PartWriterTest, ThePartsAndTheManifestRebuildTheLayersThatAllPartsHave) {
     std::vector<Segment> parts = publish_parts(number, payloads);
     const Segment whole = complete_segment(number);
     EXPECT_EQ(assemble_layer(whole, 0), payloads[0]);
-    const Segment rebuilt = media::rebuild_segment(*feed, whole.manifest, parts).value();
-    ASSERT_EQ(rebuilt.layers.size(), 2);
-    EXPECT_TRUE(verify_layer(*whole.manifest, 1, rebuilt.layers[1]));
+    const auto rebuild = [&](unsigned layer, std::span<const Segment> source) {
+      return media::rebuild_layer_from_parts(*feed, *whole.manifest, layer, source);
+    };
+    EXPECT_TRUE(verify_layer(*whole.manifest, 1, rebuild(1, parts).value()));
 
     parts[2].layers.pop_back();
-    EXPECT_EQ(media::rebuild_segment(*feed, whole.manifest, parts).value().layers.size(), 1);
-    EXPECT_FALSE(media::rebuild_segment(*feed, whole.manifest, std::span(parts).first(3)));
+    EXPECT_TRUE(rebuild(0, parts));
+    EXPECT_FALSE(rebuild(1, parts));
+    EXPECT_FALSE(rebuild(0, std::span(parts).first(3)));
     std::swap(parts[1], parts[3]);
-    EXPECT_FALSE(media::rebuild_segment(*feed, whole.manifest, parts));
+    EXPECT_FALSE(rebuild(0, parts));
     parts.push_back(parts.front());
-    EXPECT_FALSE(media::rebuild_segment(*feed, whole.manifest, parts));
+    EXPECT_FALSE(rebuild(0, parts));
   }
+}
+
+TEST_F(PartWriterTest, DoesNotSignTheShortPartAtTheEndOfAFeed) {
+  const Bytes layer = media::encode_layer_payload({{media::build_key_frame()}});
+  EXPECT_FALSE(writer->append_part({layer, layer}).value());
+  EXPECT_EQ(assemble_layer(complete_segment(0), 0), layer);
 }
 
 TEST_F(PartWriterTest, SignsNoPartOfASegmentNumberWhoseEarlierPartsWereAbandoned) {

@@ -28,6 +28,7 @@ class AnnouncingLink final : public PageLink {
   bool is_receiver_stalled() override { return link_.is_receiver_stalled(); }
   std::optional<std::size_t> get_address_hash() const override { return link_.get_address_hash(); }
   bool is_progress_visible() const override { return link_.is_progress_visible(); }
+  bool accepts_slices() const override { return link_.accepts_slices(); }
   void abort_connection() override { link_.abort_connection(); }
 
  private:

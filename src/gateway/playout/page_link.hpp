@@ -28,6 +28,8 @@ class PageLink {
   /// Returns false if the outstanding bytes fall only once a whole segment has arrived, so that a
   /// slow transfer looks like an interrupted one.
   virtual bool is_progress_visible() const = 0;
+  /// Returns true if the page plays slices of a live segment.
+  virtual bool accepts_slices() const { return false; }
   /// Resets the connection, which drops what is queued. The session is destroyed later.
   virtual void abort_connection() = 0;
 };

@@ -44,6 +44,7 @@ Subscription read_subscription(const Json& json) {
   subscription.prefers_sound_only = json.value("prefers_sound_only", false);
   subscription.accepts_thinned = json.value("accepts_thinned", false);
   subscription.accepts_fallback = json.value("accepts_fallback", false);
+  subscription.has_played_parts = json.value("has_played_parts", false);
   if (json.contains("copies")) {
     const Json& copies = json["copies"];
     subscription.copies = {
@@ -67,6 +68,7 @@ Json write_subscription(const Subscription& subscription) {
   if (subscription.prefers_sound_only) json["prefers_sound_only"] = true;
   if (subscription.accepts_thinned) json["accepts_thinned"] = true;
   if (subscription.accepts_fallback) json["accepts_fallback"] = true;
+  if (subscription.has_played_parts) json["has_played_parts"] = true;
   if (const StoredCopies& copies = subscription.copies; !copies.layer_counts.empty())
     json["copies"] = {
         {"id", copies.stream}, {"first", copies.first}, {"layers", copies.layer_counts}};
@@ -99,6 +101,8 @@ PageMessage read_page_message(const Json& json) {
   status.request_id = static_cast<int>(read_number(json, "request", 0, 0, INT32_MAX));
   status.next_segment = static_cast<int>(read_number(json, "segment", player::kDefaultSegment,
                                                      player::kDefaultSegment, kMaxSegmentNumber));
+  status.next_quarter =
+      static_cast<int>(read_number(json, "quarter", 0, 0, SegmentSlice::kQuarterCount - 1));
   status.buffered_time = static_cast<double>(read_number(json, "buffer_ms", 0, 0, kMaxReportedMs));
   status.waited_time = static_cast<double>(read_number(json, "waited_ms", 0, 0, kMaxReportedMs));
   status.outage_time = static_cast<double>(read_number(json, "outage_ms", 0, 0, kMaxReportedMs));
@@ -129,6 +133,7 @@ std::string encode_page_message(const PageMessage& message) {
                  {"segment", status.next_segment},
                  {"buffer_ms", std::lround(status.buffered_time)},
                  {"waited_ms", std::lround(status.waited_time)}});
+    if (status.next_quarter > 0) json["quarter"] = status.next_quarter;
     if (message.session) json["session"] = write_outcome(*message.session);
   }
   if (status.outage_time > 0) json["outage_ms"] = std::lround(status.outage_time);
@@ -163,13 +168,20 @@ std::string encode_pole_message(const StreamMessage& message) {
 }
 
 std::string encode_pole_message(const SegmentMessage& message) {
+  const SegmentSlice slice = message.playback.slice;
+  const std::string quarters =
+      slice.is_whole()
+          ? ""
+          : fmt::format(R"(,"quarters":[{},{}]{})", slice.first_quarter, slice.end_quarter,
+                        message.has_manifest ? R"(,"has_manifest":true)" : "");
   return fmt::format(R"({{"type":"segment","request":{},"number":{},"layers":{},"size":{},)"
                      R"("live_ms":{},"is_jump":{},"hold_ms":{},"max_delay_ms":{},)"
-                     R"("offset_ms":{},"rate":{}{}{}{}}})",
+                     R"("offset_ms":{},"rate":{}{}{}{}{}}})",
                      message.request_id, message.number, message.layer_count, message.size,
                      message.live_position / 1ms, message.is_jump, message.hold_time / 1ms,
                      message.max_delay / 1ms, message.playback.start_offset / 1ms,
-                     message.playback.rate, message.is_radio_idle ? R"(,"is_radio_idle":true)" : "",
+                     message.playback.rate, quarters,
+                     message.is_radio_idle ? R"(,"is_radio_idle":true)" : "",
                      message.is_fallback ? R"(,"is_fallback":true)" : "",
                      message.is_thinned ? R"(,"is_thinned":true)" : "");
 }

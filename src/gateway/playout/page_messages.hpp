@@ -53,6 +53,8 @@ struct Subscription {
   bool prefers_sound_only = false;
   /// See SegmentMessage::is_fallback.
   bool accepts_fallback = false;
+  /// The page has got a slice in this session, so its delay may be too short for whole segments.
+  bool has_played_parts = false;
   StoredCopies copies;
 };
 
@@ -105,6 +107,8 @@ struct SegmentMessage {
   bool is_radio_idle = false;
   /// The page keeps this base layer, and plays it only if the segment does not follow in time.
   bool is_fallback = false;
+  /// This last slice ends with its segment's manifest, so the page may store the slices as a copy.
+  bool has_manifest = false;
 };
 
 /// The last segment has been sent.

@@ -65,6 +65,16 @@ class PlayoutService::SharedFetch {
   bool is_running() const { return operation_ != nullptr; }
   bool is_running_or_complete() const { return is_running() || result_.has_value(); }
   const Result<Segment>& get_result() const { return result_; }
+  std::span<const ReceivedPart> get_parts() const { return parts_; }
+  /// Returns the part that answers `request`, or null if the whole segment does or will.
+  const ReceivedPart* find_part(const PlayerRequest& request) const {
+    if (parts_.empty() || (request.first_quarter == 0 && (result_ || !request.needs_parts)))
+      return nullptr;
+    const unsigned quarter_count = SegmentSlice::kQuarterCount / parts_.size();
+    const ReceivedPart& part = parts_[request.first_quarter / quarter_count];
+    return request.first_quarter % quarter_count == 0 && !part.segment.layers.empty() ? &part
+                                                                                      : nullptr;
+  }
 
   /// Returns the payload bytes that all waiters together have got.
   std::size_t get_supplied_bytes() const { return supplied_bytes_; }
@@ -80,12 +90,14 @@ class PlayoutService::SharedFetch {
 
   /// Fetches `layer_count` layers, unless that many have been requested without an error, and no
   /// holder of the missing ones has been found since.
-  void request_layers(unsigned layer_count, bool is_urgent) {
+  void request_layers(unsigned layer_count, bool is_urgent, bool needs_parts) {
+    const bool lacks_parts = needs_parts && !result_ && !std::exchange(needs_parts_, true);
     const bool can_get_more_layers =
         !is_running() && result_ && result_->layers.size() < layer_count &&
         service_.transport_.has_fuller_holder_since(*stream_, requested_at_);
-    if (layer_count <= requested_layer_count_ && !can_get_more_layers) return;
+    if (layer_count <= requested_layer_count_ && !can_get_more_layers && !lacks_parts) return;
     requested_at_ = service_.environment_.now();
+    if (lacks_parts) layer_count = std::max(layer_count, requested_layer_count_);
     requested_layer_count_ = layer_count;
     expiry_timer_.cancel();
     operation_ = service_.consumer_.fetch_segment(
@@ -93,13 +105,16 @@ class PlayoutService::SharedFetch {
          .segment = segment_,
          .layer_count = layer_count,
          .is_urgent = is_urgent,
-         .on_progress = [this](const Segment& segment) { store_result(segment); }},
+         .on_progress = [this](const Segment& segment) { store_result(segment); },
+         .on_parts = needs_parts_ ? std::function<void(std::vector<ReceivedPart>)>(
+                                        std::bind_front(&SharedFetch::store_parts, this))
+                                  : nullptr},
         [this](Result<Segment> result) {
           const OperationHandle finished_operation = std::move(operation_);
           if (!result) requested_layer_count_ = 0;
           expiry_timer_.start_after(result ? kTuning.retention_period : 0s);
           store_result(std::move(result));
-          record_layer_transit_time();
+          if (result_ && parts_.empty()) record_layer_transit_time(*result_, progressed_at_);
         });
   }
 
@@ -115,15 +130,34 @@ class PlayoutService::SharedFetch {
     for (Waiter& waiter : waiters_) waiter.on_fetch_changed();
   }
 
-  void record_layer_transit_time() {
-    const auto published_at =
-        service_.transport_.estimate_publication_time({stream_->id, segment_});
+  void store_parts(std::vector<ReceivedPart> parts) {
+    parts_.resize(parts.size());
+    for (std::size_t index = 0; index < parts.size(); ++index) {
+      ReceivedPart& part = parts[index];
+      if (parts_[index].is_final) continue;
+      // A layer can be decoded only after the same layer of all earlier parts.
+      if (index > 0 && parts_[index - 1].segment.layers.size() < part.segment.layers.size()) {
+        part.segment.layers.resize(parts_[index - 1].segment.layers.size());
+        part.is_final = parts_[index - 1].is_final;
+      }
+      if (part.is_final && !part.segment.layers.empty())
+        record_layer_transit_time(part.segment, service_.environment_.now());
+      parts_[index] = std::move(part);
+    }
+    for (Waiter& waiter : waiters_) waiter.on_fetch_changed();
+  }
+
+  /// `segment` is a whole segment or a part, whose last layer arrived at `arrived_at`.
+  void record_layer_transit_time(const Segment& segment, TimePoint arrived_at) {
+    const SegmentNumber number = segment.manifest->key.segment;
+    const auto published_at = service_.transport_.estimate_publication_time({stream_->id, number});
     // A later request measures the path only from then on.
-    if (!result_ || !published_at || requested_at_ >= *published_at) return;
-    const bool has_all_layers = result_->layers.size() == stream_->layer_kbps.size();
+    if (!published_at || requested_at_ >= *published_at) return;
+    const bool has_all_layers = segment.layers.size() == stream_->layer_kbps.size();
     service_.live_edges_.record_layer_transit_time(
         stream_->id,
-        progressed_at_ - *published_at + (has_all_layers ? 0s : kTuning.next_layer_time));
+        arrived_at - *published_at +
+            (has_all_layers ? 0s : kTuning.next_layer_time / PartId::decode_number(number).count));
   }
 
   void remove_from_service() {
@@ -141,6 +175,9 @@ class PlayoutService::SharedFetch {
   TimePoint progressed_at_;
   std::size_t supplied_bytes_ = 0;
   Result<Segment> result_;
+  bool needs_parts_ = false;
+  /// Empty unless the segment arrives in parts.
+  std::vector<ReceivedPart> parts_;
   OperationHandle operation_;
   WaiterList<Waiter> waiters_;
   Timer expiry_timer_;
@@ -148,9 +185,14 @@ class PlayoutService::SharedFetch {
 
 void PlayoutService::Waiter::on_fetch_changed() {
   const Result<Segment>& result = fetch_->get_result();
-  if (!fetch_->is_running() || (result && result->layers.size() >= plan_.layer_count)) {
+  const ReceivedPart* part = fetch_->find_part(request_);
+  // The last part waits for its segment's manifest too, with which the page can share its copy.
+  const bool is_part_ready = part != nullptr && (result || part != &fetch_->get_parts().back()) &&
+                             (part->is_final || part->segment.layers.size() >= plan_.layer_count);
+  if (!fetch_->is_running() || (result && result->layers.size() >= plan_.layer_count) ||
+      is_part_ready) {
     timer_.start_after(0s);
-  } else if (result) {
+  } else if (result || part != nullptr) {
     timer_.start_no_later_than(std::max(enhancement_deadline_, service_.environment_.now()));
   }
 }
@@ -159,7 +201,8 @@ void PlayoutService::Waiter::finish_request() {
   unlink();
   prefetch_timer_.cancel();
   const std::shared_ptr<SharedFetch> fetch = std::exchange(fetch_, nullptr);
-  Result<Segment> result = fetch->get_result();
+  const ReceivedPart* part = fetch->find_part(request_);
+  Result<Segment> result = part != nullptr ? part->segment : fetch->get_result();
   if (result) {
     result->layers.resize(std::min<std::size_t>(result->layers.size(), plan_.layer_count));
     fetch->record_supply(*result);
@@ -179,6 +222,24 @@ PlayoutService::PlayoutService(Environment& environment, Consumer& consumer,
 
 PlayoutService::~PlayoutService() = default;
 
+OperationHandle PlayoutService::serve_request(const PlayerRequest& request,
+                                              PlayerConnection connection) {
+  if (request.needs_parts || request.first_quarter > 0) {
+    connection.send_response = [this, key = SegmentKey{request.stream->id, request.segment},
+                                send_response =
+                                    std::move(connection.send_response)](PlayerResponse response) {
+      if (const auto found = fetches_.find(key); found != fetches_.end()) {
+        response.parts = found->second->get_parts();
+        if (const Result<Segment>& whole = found->second->get_result();
+            whole && response.slice.is_last())
+          response.whole_manifest = whole->manifest;
+      }
+      send_response(response);
+    };
+  }
+  return scheduler_.serve_request(request, std::move(connection));
+}
+
 OperationHandle PlayoutService::fetch_segment(const PlayerRequest& request,
                                               const cell::LayerPlan& plan,
                                               Callback<Segment> on_done) {
@@ -188,9 +249,10 @@ OperationHandle PlayoutService::fetch_segment(const PlayerRequest& request,
   const bool is_urgent = enhancement_timeout == 0s;
   const unsigned cached_count =
       transport_.get_cached_layer_count(get_cache_key(*request.stream, request.segment));
-  fetch->request_layers(is_urgent ? std::max(std::min(cached_count, plan.layer_count), 1U)
-                                  : limit_to_mesh(request.stream, plan.layer_count),
-                        is_urgent);
+  fetch->request_layers(
+      is_urgent ? std::max(std::min(cached_count, plan.layer_count), 1U)
+                : limit_to_mesh(request.stream, plan.layer_count),
+      is_urgent, request.needs_parts && fetches_.contains({request.stream->id, request.segment}));
   // The next segments would be published before this one has arrived.
   if (is_slow_path(transport_.get_live_path(request.stream->id)))
     prefetch_after(request, plan.prefetch_layer_count);
@@ -242,7 +304,8 @@ void PlayoutService::prefetch_after(const PlayerRequest& request, unsigned layer
       return environment_.counters.increment("drop.gateway_prefetch_table_full");
     }
     get_fetch(request.stream, segment)
-        ->request_layers(limit_to_mesh(request.stream, layer_count), /*is_urgent=*/false);
+        ->request_layers(limit_to_mesh(request.stream, layer_count), /*is_urgent=*/false,
+                         request.needs_parts);
   }
 }
 

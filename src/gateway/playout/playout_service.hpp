@@ -16,10 +16,7 @@ class PlayoutService : public PlayerService {
                  cell::Cell* cell);
   ~PlayoutService() override;
 
-  OperationHandle serve_request(const PlayerRequest& request,
-                                PlayerConnection connection) override {
-    return scheduler_.serve_request(request, std::move(connection));
-  }
+  OperationHandle serve_request(const PlayerRequest& request, PlayerConnection connection) override;
   ResponseQueue* get_response_queue() override { return scheduler_.get_response_queue(); }
   LiveEdgeTracker& get_live_edges() override { return live_edges_; }
   std::optional<Segment> find_base_layer(SegmentKey key) const override;

@@ -30,7 +30,8 @@ SegmentPusher::SegmentPusher(const PageContext& context, PageLink& link,
                 parse_version(subscription_.name) && subscription_.has_played_live),
       transfer_(context.environment, context.cell, client_),
       timer_(context.environment.scheduler, [this] { advance(); }) {
-  if (status.next_segment != player::kDefaultSegment) cursor_.move_to(status.next_segment);
+  if (status.next_segment != player::kDefaultSegment)
+    cursor_.move_to(status.next_segment, status.next_quarter);
   if (status.buffered_time > 0) cursor_.mark_started();
   update_status(status);
 }
@@ -45,9 +46,9 @@ void SegmentPusher::update_status(const player::PlayerStatus& status) {
   cursor_.set_pause_time(state_ == ViewerState::paused ? std::optional(now()) : std::nullopt);
   timer_.start_after(0s);
   // Segments are on their way that the page has not seen, and perhaps a jump.
-  const std::int64_t unseen_count = std::int64_t{cursor_.get_next_segment()} - status.next_segment;
   if (cursor_.has_started() &&
-      (status.next_segment == player::kDefaultSegment || unseen_count != 0)) {
+      (std::cmp_not_equal(status.next_segment, cursor_.get_next_segment()) ||
+       std::cmp_not_equal(status.next_quarter, cursor_.get_next_quarter()))) {
     if (state_ == ViewerState::paused) cursor_.set_buffer_end(now() + get_buffered_time());
     return;
   }
@@ -252,7 +253,7 @@ bool SegmentPusher::try_offer_copy() {
   const unsigned expected_count =
       std::min(subscription_.max_layer_count, context_.players.estimate_layer_count(stream_));
   if (layer_count == 0 || subscription_.is_sound_only || subscription_.prefers_sound_only ||
-      context_.directory.is_segment_expired(key) ||
+      cursor_.get_next_quarter() > 0 || context_.directory.is_segment_expired(key) ||
       (layer_count < expected_count && cursor_.has_started() && !is_refused()) ||
       !announce_stream(/*is_sound_only=*/false))
     return false;
@@ -267,9 +268,11 @@ bool SegmentPusher::try_offer_copy() {
 void SegmentPusher::request_segment() {
   const bool is_sound_only =
       std::exchange(should_request_sound_, false) || subscription_.prefers_sound_only;
+  // Sound alone comes in whole segments.
+  if (is_sound_only && cursor_.get_next_quarter() > 0) cursor_.jump_to(cursor_.get_next_segment());
   is_request_overdue_ = is_next_segment_overdue();
   update_target();
-  const PlayerRequest request{
+  PlayerRequest request{
       .stream = stream_,
       .segment = cursor_.get_next_segment(),
       .max_layer_count = subscription_.max_layer_count,
@@ -283,6 +286,7 @@ void SegmentPusher::request_segment() {
       .accepts_thinned = subscription_.accepts_thinned,
       .is_overdue = is_request_overdue_,
       .target = get_target()};
+  add_part_terms(request);
   if (!requested_at_) requested_at_ = now();
   request_ = context_.players.serve_request(
       request, {client_,
@@ -300,7 +304,7 @@ void SegmentPusher::on_response(const PlayerResponse& response, bool is_sound_on
   timer_.start_after(0s);
   if (!response.segment) return on_request_failed(response.segment.error().code, is_sound_only);
   const SegmentNumber number = cursor_.get_next_segment();
-  live_edge_ = std::max(live_edge_, number);
+  if (response.slice.is_last()) live_edge_ = std::max(live_edge_, number);
   if (response.published_at && stream_->is_running_feed())
     live_origin_ = LiveFeed::compute_origin(number, *response.published_at);
   if (cursor_.has_started() && !cursor_.is_jump() && is_sound_only != subscription_.is_sound_only) {
@@ -315,9 +319,10 @@ void SegmentPusher::on_response(const PlayerResponse& response, bool is_sound_on
   if (is_awaiting_successor_) return;
   if (is_following_live()) {
     // A page that resumed at the live edge would freeze again whenever a segment took longer.
-    const Duration min_delay = has_skipped_ && state_ == ViewerState::stalled
-                                   ? get_target().min_delay
-                                   : kSegmentDuration + get_target().get_deadline_margin();
+    const Duration min_delay =
+        has_skipped_ && state_ == ViewerState::stalled
+            ? get_target().min_delay
+            : get_target().get_part_duration() + get_target().get_deadline_margin();
     if (const Duration hold_time = min_delay - compute_live_delay();
         hold_time > cell::kTuning.window_time && get_buffered_time() == 0s &&
         (cursor_.has_started() || (has_skipped_ && state_ == ViewerState::stalled))) {
@@ -337,7 +342,7 @@ void SegmentPusher::on_response(const PlayerResponse& response, bool is_sound_on
     return;
   }
   const Result<SegmentMessage> header = announce_stream(is_sound_only).and_then([&] {
-    return link_.send_segment(create_header(), response, is_sound_only);
+    return link_.send_segment(create_header(response.slice), response, is_sound_only);
   });
   if (!header) return report_error(header.error().code);
   record_sent_segment(*header);
@@ -374,10 +379,12 @@ Duration SegmentPusher::get_live_position() const {
   return now() - *live_origin_;
 }
 
-SegmentMessage SegmentPusher::create_header() const {
+SegmentMessage SegmentPusher::create_header(SegmentSlice slice) const {
   // A page that has reconnected with an empty buffer keeps its old position until it gets a jump.
+  // A later slice has no key picture, so it must follow what the page's decoder has.
   const bool is_jump =
-      cursor_.is_jump() || (!cursor_.has_started() && state_ != ViewerState::starting);
+      cursor_.is_jump() ||
+      (!cursor_.has_started() && state_ != ViewerState::starting && slice.first_quarter == 0);
   SegmentMessage header{
       .request_id = request_id_, .number = cursor_.get_next_segment(), .is_jump = is_jump};
   header.live_position = get_live_position();
@@ -393,6 +400,9 @@ SegmentMessage SegmentPusher::create_header() const {
     // The mesh may be slow to bring the second segment, whose header ends the wait.
     header.hold_time = from_milliseconds(player::kMaxStartTime);
   }
+  header.playback.slice = slice;
+  // A part is no longer than the least play time of a first segment.
+  if (!slice.is_whole()) header.playback.start_offset = 0s;
   return header;
 }
 
@@ -403,6 +413,8 @@ void SegmentPusher::record_sent_segment(const SegmentMessage& header) {
     cursor_.hold_playback(header.hold_time, from_milliseconds(player::kMaxStartTime), now());
   }
   cursor_.record_delivery(stream_->id, now(), header.playback);
+  sent_slice_ = header.playback.slice;
+  subscription_.has_played_parts |= !sent_slice_->is_whole();
   has_skipped_ = false;
   requested_at_.reset();
   subscription_.received_layer_count = header.layer_count;
@@ -413,17 +425,20 @@ void SegmentPusher::record_sent_segment(const SegmentMessage& header) {
 
 bool SegmentPusher::poll_acknowledgement() {
   const TimePoint stale_at =
-      is_following_live() ? get_live_feed().get_capture_time(cursor_.get_next_segment() - 1) +
-                                compute_max_live_delay()
-                          : TimePoint::max();
-  const cell::TransferOutcome outcome =
-      transfer_.poll_transfer({.outstanding_bytes = link_.get_outstanding_bytes(),
-                               .is_progress_visible = link_.is_progress_visible(),
-                               .heard_at = reported_at_,
-                               .buffered_time = get_buffered_time(),
-                               .is_paused = state_ == ViewerState::paused,
-                               .stale_at = stale_at,
-                               .target = get_target()});
+      is_following_live()
+          ? get_live_feed().get_capture_time(cursor_.get_next_segment() -
+                                             (cursor_.get_next_quarter() == 0 ? 1 : 0)) +
+                sent_slice_.value_or(SegmentSlice{}).get_start_time() + compute_max_live_delay()
+          : TimePoint::max();
+  const cell::TransferOutcome outcome = transfer_.poll_transfer(
+      {.outstanding_bytes = link_.get_outstanding_bytes(),
+       .is_progress_visible = link_.is_progress_visible(),
+       .heard_at = reported_at_,
+       .buffered_time = get_buffered_time(),
+       .is_paused = state_ == ViewerState::paused,
+       .stale_at = stale_at,
+       .target = get_target(),
+       .transfer_duration = sent_slice_.value_or(SegmentSlice{}).get_duration()});
   if (outcome == cell::TransferOutcome::cancelled) link_.abort_connection();
   if (outcome == cell::TransferOutcome::running) timer_.start_after(transfer_.get_poll_delay());
   if (outcome != cell::TransferOutcome::complete) return false;

@@ -91,6 +91,11 @@ class SegmentPusher {
   /// Sends the base layer of the requested segment ahead, once the page's buffer no longer covers a
   /// change of pole.
   void check_fallback();
+  bool can_use_parts() const;
+  /// Returns in how many parts the page could get each segment now.
+  unsigned get_max_part_count() const;
+  /// Sets where in its segment `request` starts, and whether it needs parts.
+  void add_part_terms(PlayerRequest& request) const;
   void on_live_edge(const Result<SegmentNumber>& edge);
   Result<> announce_stream(bool is_sound_only);
   bool try_offer_copy();
@@ -100,7 +105,7 @@ class SegmentPusher {
   void request_segment();
   void on_response(const PlayerResponse& response, bool is_sound_only);
   void on_request_failed(ErrorCode code, bool is_sound_only);
-  SegmentMessage create_header() const;
+  SegmentMessage create_header(SegmentSlice slice = {}) const;
   Duration get_live_position() const;
   void record_sent_segment(const SegmentMessage& header);
   /// Returns true once the phone has acknowledged the segment that was sent last.
@@ -174,6 +179,8 @@ class SegmentPusher {
   bool has_skipped_ = false;
   /// The layer count that the page would have got last if its delay had been long enough.
   unsigned excused_layer_count_ = 0;
+  /// What this connection was sent last, if anything.
+  std::optional<SegmentSlice> sent_slice_;
   bool is_finished_ = false;
   bool should_request_sound_ = false;
   /// The next segment was refused as withdrawn, and the directory has yet to be asked.

@@ -29,7 +29,8 @@ void SegmentPusher::update_target() {
                    : 0s,
        .load = client_ ? context_.cell->forecast_load() : 0,
        .roam_time = get_roam_time(),
-       .has_fallback = can_send_fallback()},
+       .has_fallback = can_send_fallback(),
+       .max_part_count = get_max_part_count()},
       is_following_live() && cursor_.has_started() ? std::optional(compute_live_delay())
                                                    : std::nullopt,
       now()));
@@ -65,7 +66,8 @@ bool SegmentPusher::can_send_fallback() const {
 
 void SegmentPusher::check_fallback() {
   if (fallback_ || is_request_answered_ || !can_send_fallback() || !is_following_live() ||
-      !cursor_.has_started() || cursor_.is_jump() || subscription_.revision != stream_->revision ||
+      !cursor_.has_started() || cursor_.is_jump() || cursor_.get_next_quarter() > 0 ||
+      subscription_.revision != stream_->revision ||
       get_buffered_time() < get_target().get_enhancement_reserve() + cell::kTuning.window_time)
     return;
   if (const Duration excess = get_buffered_time() - get_roam_time() - kTuning.fallback_lead;

@@ -18,9 +18,7 @@ struct TranscodeOptions {
   std::function<bool()> is_stop_requested;
   /// Called from other threads when a live source connects or is lost, or a track has a flaw.
   std::function<void(const std::string&)> on_notice = [](const std::string&) {};
-  /// A live segment is passed to `on_part` in this many parts while it is being encoded. Parts can
-  /// lower the delay by up to 1.5 s, but are off because no forwarder carries them yet. Turn them
-  /// on once one does; see journal/signed-parts.md.
+  /// A live segment is passed to `on_part` in this many parts while it is being encoded.
   unsigned part_count = 1;
   /// Called from read_segment() with one payload for each layer, unless `part_count` is 1.
   std::function<void(std::vector<Bytes>)> on_part;

@@ -18,7 +18,8 @@ constexpr U32 kSegmentSeconds = kFramesPerSegment / kFrameRate;
 /// `data_offset` is the distance from the start of the moof box to the first of `samples`. The
 /// last sample lasts as long as `extra_count` more.
 Bytes build_track_fragment(const Track& track, const std::vector<Bytes>& samples,
-                           SegmentNumber segment_index, U32 data_offset, U32 extra_count = 0) {
+                           SegmentNumber segment_index, unsigned first_quarter, U32 data_offset,
+                           U32 extra_count = 0) {
   constexpr U32 kBaseIsMoofWithDefaultDurationAndFlags = 0x02'0028;
   constexpr U32 kHasOffsetFirstFlagsAndSizes = 0x00'0205;
   constexpr U32 kHasDurations = 0x00'0100;
@@ -31,17 +32,20 @@ Bytes build_track_fragment(const Track& track, const std::vector<Bytes>& samples
     writer.write_integer<U32>(sample.size());
   }
   const U32 run_flags = kHasOffsetFirstFlagsAndSizes | (extra_count > 0 ? kHasDurations : 0);
-  return build_box("traf",
-                   build_full_box("tfhd", {.flags = kBaseIsMoofWithDefaultDurationAndFlags},
-                                  track.id, track.sample_duration, track.sample_flags),
-                   build_full_box("tfdt", {.version = 1},
-                                  U64{segment_index} * kSegmentSeconds * track.timescale),
-                   build_full_box("trun", {.flags = run_flags}, static_cast<U32>(samples.size()),
-                                  data_offset, kSyncSampleFlags, entries));
+  const U64 quarter = U64{segment_index} * SegmentSlice::kQuarterCount + first_quarter;
+  return build_box(
+      "traf",
+      build_full_box("tfhd", {.flags = kBaseIsMoofWithDefaultDurationAndFlags}, track.id,
+                     track.sample_duration, track.sample_flags),
+      build_full_box("tfdt", {.version = 1},
+                     quarter * kSegmentSeconds * track.timescale / SegmentSlice::kQuarterCount),
+      build_full_box("trun", {.flags = run_flags}, static_cast<U32>(samples.size()), data_offset,
+                     first_quarter == 0 ? kSyncSampleFlags : track.sample_flags, entries));
 }
 
 Bytes build_fragment(const SegmentSamples& samples, SegmentNumber segment_index,
-                     U32 held_frame_count = 0, const Track& video_track = kVideoTrack) {
+                     U32 held_frame_count = 0, const Track& video_track = kVideoTrack,
+                     unsigned first_quarter = 0) {
   constexpr U32 kBoxHeaderSize = 8;
   Bytes data;
   ByteWriter writer(data);
@@ -52,9 +56,9 @@ Bytes build_fragment(const SegmentSamples& samples, SegmentNumber segment_index,
   const auto build_header = [&](U32 data_offset) {
     return build_box("moof", build_full_box("mfhd", {}, U32{segment_index + 1}),
                      build_track_fragment(video_track, samples.video_frames, segment_index,
-                                          data_offset, held_frame_count),
+                                          first_quarter, data_offset, held_frame_count),
                      build_track_fragment(kAudioTrack, samples.audio_packets, segment_index,
-                                          data_offset + video_size));
+                                          first_quarter, data_offset + video_size));
   };
   // The header's size does not depend on the offsets in it.
   return join_fields(build_header(build_header(0).size() + kBoxHeaderSize),
@@ -78,6 +82,23 @@ Result<Bytes> build_media_segment(std::span<const Bytes> payloads, SegmentNumber
     // RFC 6716: one stereo CELT frame of 20 ms whose silence flag is set.
     samples.audio_packets.resize(kAudioPacketsPerSegment, Bytes{0xfc, 0xff, 0xfe});
     return build_fragment(samples, segment_index, kFramesPerSegment - samples.video_frames.size());
+  });
+}
+
+Result<Bytes> build_media_slice(std::span<const Bytes> payloads, SegmentNumber segment_index,
+                                SegmentSlice slice) {
+  const auto trim_samples = [&](std::vector<Bytes>& samples, std::size_t segment_sample_count) {
+    const std::size_t quarter_size = segment_sample_count / SegmentSlice::kQuarterCount;
+    samples.resize(std::min(samples.size(), slice.end_quarter * quarter_size));
+    const auto skipped_count = std::min(samples.size(), slice.first_quarter * quarter_size);
+    samples.erase(samples.begin(), samples.begin() + static_cast<std::ptrdiff_t>(skipped_count));
+  };
+  return reassemble_segment(payloads).map([&](SegmentSamples samples) {
+    trim_samples(samples.video_frames, kFramesPerSegment);
+    trim_samples(samples.audio_packets, kAudioPacketsPerSegment);
+    if (samples.video_frames.empty()) return build_box("free");
+    return build_fragment(samples, segment_index, /*held_frame_count=*/0, kVideoTrack,
+                          slice.first_quarter);
   });
 }
 

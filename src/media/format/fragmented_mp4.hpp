@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/identifiers.hpp"
+#include "content/segment_slice.hpp"
 #include "media/format/layer_payload.hpp"
 
 namespace ridgecast::media {
@@ -18,6 +19,11 @@ Result<Bytes> build_media_segment(std::span<const Bytes> payloads, SegmentNumber
                                   bool is_padded = false);
 /// Returns true if `is_padded` changes the segment whose base layer is `base_payload`.
 bool is_short_segment(ByteSpan base_payload);
+
+/// As build_media_segment(), but with only the samples of `slice`. `payloads` begin at the start of
+/// the segment, and may end anywhere. If they end before `slice`, the result is one `free` box.
+Result<Bytes> build_media_slice(std::span<const Bytes> payloads, SegmentNumber segment_index,
+                                SegmentSlice slice);
 
 /// As build_media_segment(), from the result of thin_base_payload(). Each picture lasts longer.
 Result<Bytes> build_thinned_segment(ByteSpan thinned_payload, SegmentNumber segment_index);

@@ -53,29 +53,17 @@ Result<std::vector<Bytes>> join_part_payloads(std::span<const std::vector<Bytes>
   return payloads;
 }
 
-Result<Segment> rebuild_segment(const Stream& feed, const ManifestPtr& manifest,
-                                std::span<const Segment> parts) {
+std::optional<LayerPackets> rebuild_layer_from_parts(const Stream& feed, const Manifest& manifest,
+                                                     unsigned layer,
+                                                     std::span<const Segment> parts) {
   std::vector<std::vector<Bytes>> part_payloads;
   for (const Segment& part : parts) {
-    std::vector<Bytes>& payloads = part_payloads.emplace_back();
-    while (payloads.size() < std::min(part.layers.size(), manifest->layers.size()))
-      payloads.push_back(assemble_layer(part, payloads.size()));
+    if (layer >= part.layers.size()) return std::nullopt;
+    part_payloads.emplace_back().push_back(assemble_layer(part, layer));
   }
   const Result<std::vector<Bytes>> payloads = join_part_payloads(part_payloads);
-  if (!payloads) return tl::unexpected(payloads.error());
-  Segment segment{manifest};
-  for (const Bytes& payload : *payloads) {
-    std::optional<LayerPackets> packets =
-        rebuild_layer(feed, *manifest, segment.layers.size(), payload);
-    if (!packets) {
-      return make_error(
-          ErrorCode::unauthorized,
-          fmt::format("layer {} of the parts does not match the manifest of segment {}",
-                      segment.layers.size(), manifest->key.segment));
-    }
-    segment.layers.push_back(std::move(*packets));
-  }
-  return segment;
+  if (!payloads || layer >= manifest.layers.size()) return std::nullopt;
+  return rebuild_layer(feed, manifest, layer, payloads->front());
 }
 
 }  // namespace ridgecast::media

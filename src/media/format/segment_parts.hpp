@@ -17,9 +17,10 @@ Result<std::vector<std::vector<Bytes>>> split_into_parts(std::span<const Bytes> 
 /// have. Fails if a payload is malformed or the result exceeds a segment.
 Result<std::vector<Bytes>> join_part_payloads(std::span<const std::vector<Bytes>> parts);
 
-/// Returns the segment of `feed` that `manifest` describes, with the packets that its publisher
-/// made, for the layers that all `parts` have. Fails if their bytes are not those of `manifest`.
-Result<Segment> rebuild_segment(const Stream& feed, const ManifestPtr& manifest,
-                                std::span<const Segment> parts);
+/// Returns the packets that the publisher of `feed` made for `layer` of the segment that `manifest`
+/// describes. Returns nothing if one of `parts` lacks that layer, or if their bytes do not match.
+std::optional<LayerPackets> rebuild_layer_from_parts(const Stream& feed, const Manifest& manifest,
+                                                     unsigned layer,
+                                                     std::span<const Segment> parts);
 
 }  // namespace ridgecast::media

@@ -21,18 +21,17 @@ ByteSpan find_last_box(ByteSpan boxes, std::string_view type) {
   return bodies.empty() ? ByteSpan() : bodies.back();
 }
 
-/// Takes from `data` the samples that `track_fragment` lists, at most `max_count`.
-std::vector<Bytes> read_track_samples(ByteSpan track_fragment, ByteReader& data,
-                                      std::size_t max_count) {
+/// Moves the samples that `track_fragment` lists from `data` to `samples`, up to `max_count` in
+/// all.
+void read_track_samples(ByteSpan track_fragment, ByteReader& data, std::size_t max_count,
+                        std::vector<Bytes>& samples) {
   constexpr std::size_t kRunHeaderSize = 16;
   ByteReader sizes(find_last_box(track_fragment, "trun"));
   sizes.read_bytes(kRunHeaderSize);
-  std::vector<Bytes> samples;
   while (sizes.has_more() && samples.size() < max_count) {
     const ByteSpan sample = data.read_bytes(sizes.read_integer<mp4::U32>());
     samples.emplace_back(sample.begin(), sample.end());
   }
-  return samples;
 }
 
 }  // namespace
@@ -45,12 +44,20 @@ void append_signed_packets(Bytes& file, ByteSpan packets) {
 
 std::optional<SignedContent> parse_signed_file(ByteSpan file) {
   const ByteSpan packets = find_last_box(file, "free");
-  std::vector<ByteSpan> tracks = find_boxes(find_last_box(file, "moof"), "traf");
-  if (tracks.empty()) return SignedContent{packets};
-  tracks.resize(2);
-  ByteReader data(find_last_box(file, "mdat"));
-  auto payloads = split_segment({read_track_samples(tracks[0], data, kFramesPerSegment),
-                                 read_track_samples(tracks[1], data, kAudioPacketsPerSegment)});
+  // A segment that a page got in slices has one fragment for each.
+  const std::vector<ByteSpan> fragments = find_boxes(file, "moof");
+  if (fragments.empty()) return SignedContent{packets};
+  std::vector<ByteSpan> data_boxes = find_boxes(file, "mdat");
+  data_boxes.resize(fragments.size());
+  SegmentSamples samples;
+  for (std::size_t index = 0; index < fragments.size(); ++index) {
+    std::vector<ByteSpan> tracks = find_boxes(fragments[index], "traf");
+    tracks.resize(2);
+    ByteReader data(data_boxes[index]);
+    read_track_samples(tracks[0], data, kFramesPerSegment, samples.video_frames);
+    read_track_samples(tracks[1], data, kAudioPacketsPerSegment, samples.audio_packets);
+  }
+  auto payloads = split_segment(std::move(samples));
   if (!payloads) return std::nullopt;
   return SignedContent{packets, std::move(*payloads)};
 }

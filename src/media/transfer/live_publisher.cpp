@@ -20,6 +20,13 @@ LivePublisher::LivePublisher(PublisherConnection& connection, StreamDescription 
   description_.media_parameters = encode_media_parameters(parameters);
 }
 
+void LivePublisher::append_part(const std::vector<Bytes>& payloads) {
+  // Only append_segment() starts a publication or empties the backlog, so the daemon gets either
+  // all parts of a segment, or none on its present connection.
+  if (!backlog_.empty() || !connection_.has_publication()) return;
+  connection_.try_calls([&](control::Client& client) { client.append_part(payloads); });
+}
+
 void LivePublisher::append_segment(EncodedSegment segment) {
   backlog_.push_back(std::move(segment));
   if (backlog_.size() >= min_sent_backlog_size_) {

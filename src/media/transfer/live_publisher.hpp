@@ -16,6 +16,9 @@ class LivePublisher {
   LivePublisher(PublisherConnection& connection, StreamDescription description,
                 const MediaParameters& parameters);
 
+  /// Sends the next part of the segment that append_segment() gets next, unless that segment cannot
+  /// be the next that the daemon publishes. Parts are never kept or resent.
+  void append_part(const std::vector<Bytes>& payloads);
   void append_segment(EncodedSegment segment);
   /// Ends the feed and waits until each version that this object started is safe to leave. Then
   /// throws Failure if a segment is not in custody and cannot be resent.

@@ -42,7 +42,8 @@ void PublisherConnection::try_calls(const std::function<void(control::Client&)>&
 }
 
 void PublisherConnection::start_publication(const StreamDescription& description) {
-  client_->start_publication(description, settings_.identity, settings_.retention);
+  client_->start_publication(description, settings_.identity, settings_.retention,
+                             settings_.part_count);
   has_publication_ = true;
 }
 

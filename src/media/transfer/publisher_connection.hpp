@@ -11,6 +11,8 @@ struct PublishSettings {
   std::optional<Duration> custody_timeout;  ///< Absent: wait indefinitely.
   std::function<void(const PublicationStatus&)> on_status;
   std::function<void(const std::string&)> on_notice;
+  /// See TranscodeOptions.
+  unsigned part_count = 1;
 };
 
 /// A control connection that is opened again after the daemon restarts.

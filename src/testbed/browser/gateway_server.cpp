@@ -71,6 +71,8 @@ class GatewayServer::Connection final : public gateway::PageLink {
 
   bool is_progress_visible() const override { return true; }
 
+  bool accepts_slices() const override { return true; }
+
   void abort_connection() override {
     socket_->abort();
     end_timer_.start_after(0s);

@@ -26,7 +26,9 @@ class MeshBackend final : public GatewayBackend {
     const Segment& segment = *response.segment;
     if (response.is_thinned)
       return {.layer_count = 1, .parts = {slice_layer_(segment, 0, true, slice_size_)}};
-    MessageBody body{.manifest = split_into_slices(segment.manifest->packet, slice_size_)};
+    // For the rest of a segment, the model sends all of it, and a real gateway only those frames.
+    MessageBody body{.is_part = is_part_number(segment.manifest->key.segment)};
+    if (!body.is_part) body.manifest = split_into_slices(segment.manifest->packet, slice_size_);
     while (body.layer_count < segment.layers.size())
       body.parts.push_back(slice_layer_(segment, body.layer_count++, false, slice_size_));
     return body;

@@ -5,6 +5,9 @@
 namespace ridgecast::testbed {
 namespace {
 
+/// It is in the byte of the layer count.
+constexpr std::uint8_t kPartFlag = 128;
+
 /// Returns the bytes that Chromium or the gateway sends besides the text and the body.
 std::size_t get_header_size(MessageKind kind) {
   switch (kind) {
@@ -38,7 +41,7 @@ TcpMessage encode_message(const Message& message, std::size_t slice_size) {
   Bytes header;
   ByteWriter writer(header);
   writer.write_integer(message.kind);
-  writer.write_integer(body.layer_count);
+  writer.write_integer<std::uint8_t>(body.layer_count | (body.is_part ? kPartFlag : 0));
   writer.write_var_number(body.parts.size());
   for (const Slices& part : body.parts) writer.write_var_number(part.size());
   writer.write_var_number(body.manifest.size());
@@ -62,7 +65,9 @@ Message decode_message(const Slices& slices) {
   ByteReader reader(slices.at(0));
   Message message{.kind = reader.read_integer<MessageKind>()};
   MessageBody& body = message.body;
-  body.layer_count = reader.read_integer<std::uint8_t>();
+  const auto layer_byte = reader.read_integer<std::uint8_t>();
+  body.layer_count = layer_byte & ~kPartFlag;
+  body.is_part = (layer_byte & kPartFlag) != 0;
   body.parts.resize(reader.read_var_number());
   std::size_t body_count = 0;
   for (Slices& part : body.parts) {

@@ -29,6 +29,8 @@ enum class MessageKind : std::uint8_t {
 struct MessageBody {
   /// The number of layers, or the rendition from 1 up; 0 for anything but a segment.
   std::uint8_t layer_count = 0;
+  /// The layers are those of one signed part, and not of a whole segment.
+  bool is_part = false;
   /// The payload of each layer or of one rendition, a file, or a certificate and a stream record.
   std::vector<Slices> parts;
   /// The signed manifest of the layers.

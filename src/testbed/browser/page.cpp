@@ -133,7 +133,8 @@ gateway::Subscription Page::create_subscription(int next_segment) const {
   gateway::Subscription subscription{.name = session_->name,
                                      .received_layer_count = session_->received_layer_count,
                                      .accepts_thinned = true,
-                                     .accepts_fallback = true};
+                                     .accepts_fallback = true,
+                                     .has_played_parts = session_->has_played_parts};
   if (session_->stream && next_segment != player::kDefaultSegment) {
     subscription.name = session_->stream->versioned_name;
     subscription.revision = session_->stream->revision;
@@ -201,8 +202,13 @@ void Page::on_text(const Json& json, const MessageBody& body, TimePoint started_
     const MessageBody* source = json.at("size") == 0 ? store_.find_body(key) : &body;
     // The copy has been evicted since the subscription listed it.
     if (source == nullptr) return policy_.on_copy_missing();
+    const SegmentSlice slice = json.contains("quarters")
+                                   ? SegmentSlice{json["quarters"][0], json["quarters"][1]}
+                                   : SegmentSlice{};
+    session_->has_played_parts |= !slice.is_whole();
     const player::SegmentTiming timing{json.at("number"), to_milliseconds(started_at),
-                                       json.at("live_ms"), json.at("max_delay_ms")};
+                                       json.at("live_ms"), json.at("max_delay_ms"),
+                                       static_cast<int>(slice.first_quarter)};
     if (source == &body && !policy_.try_accept_segment(now(), timing)) return;
     const Duration slow_time =
         timing.live_position > 0
@@ -211,8 +217,9 @@ void Page::on_text(const Json& json, const MessageBody& body, TimePoint started_
     const Duration hold_time = json.at("hold_ms").get<int>() * 1ms;
     const Duration start_offset = json.at("offset_ms").get<int>() * 1ms;
     buffer_segment(key.segment, *source, json.at("is_jump"), started_at + hold_time + slow_time,
-                   {std::max(start_offset - slow_time, 0us), json.at("rate")});
-    if (source == &body && !json.value("is_thinned", false)) store_.save_body(key, body);
+                   {std::max(start_offset - slow_time, 0us), json.at("rate"), slice});
+    if (source == &body && slice.is_whole() && !json.value("is_thinned", false))
+      store_.save_body(key, body);
   }
 }
 
@@ -227,7 +234,8 @@ void Page::on_catalog(const Json& json) {
 void Page::buffer_segment(SegmentNumber number, const MessageBody& body, bool is_jump,
                           TimePoint start_time, SegmentPlayback playback) {
   policy_.on_segment(now(), static_cast<int>(number), is_jump, to_milliseconds(start_time),
-                     1000 * to_seconds(playback.get_play_time()));
+                     1000 * to_seconds(playback.get_play_time()),
+                     static_cast<int>(playback.slice.end_quarter));
   Session& session = *session_;
   session.received_layer_count = body.layer_count;
   if (!session.held_segments)

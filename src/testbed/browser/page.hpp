@@ -42,6 +42,7 @@ class Page {
     StreamPtr stream;
     unsigned received_layer_count = 0;
     bool has_played_live = false;
+    bool has_played_parts = false;
     /// See PlayerPolicy::on_fallback().
     MessageBody fallback;
     /// The segments that wait for playback to start; absent afterwards.

@@ -30,26 +30,37 @@ void Player::on_segment_loaded(const StreamPtr& stream, SegmentNumber number,
   LayerDigests digests(body.layer_count - body.parts.size());
   for (const Slices& payload : body.parts)
     digests.push_back(context_.digest_cache.compute_digest(payload));
-  buffer_segment({stream->id, number}, digests, playback);
+  buffer_segment({stream->id, number}, digests, playback, body.is_part);
 }
 
 void Player::on_viewer_refused() {
   context_.recorder.record_event(SessionFailed{std::string(to_string(ErrorCode::congestion))});
 }
 
-void Player::buffer_segment(SegmentKey key, const LayerDigests& digests, SegmentPlayback playback) {
+void Player::buffer_segment(SegmentKey key, const LayerDigests& digests, SegmentPlayback playback,
+                            bool is_part) {
   NodeRecorder& recorder = context_.recorder;
   const SegmentNumber number = key.segment;
   const SegmentReference reference = to_reference(key);
-  recorder.record_event(SegmentReceived{reference, digests});
+  const SegmentSlice slice = playback.slice;
+  if (is_part) {
+    const unsigned quarter_count = slice.end_quarter - slice.first_quarter;
+    recorder.record_event(PartReceived{{reference, slice.first_quarter / quarter_count,
+                                        SegmentSlice::kQuarterCount / quarter_count},
+                                       digests});
+  } else {
+    recorder.record_event(SegmentReceived{reference, digests});
+  }
 
   const bool is_last = stream_->kind == StreamKind::clip && stream_->segment_count == number + 1;
   const Duration start = std::max(recorder.get_run_time(), buffer_end_.value_or(0s));
-  buffer_end_ =
-      start + (is_last ? stream_->duration - number * kSegmentLength
-                       : compute_play_time(kSegmentLength - playback.start_offset, playback.rate));
+  buffer_end_ = start + (is_last ? stream_->duration - number * kSegmentLength
+                                 : compute_play_time(slice.get_duration() - playback.start_offset,
+                                                     playback.rate));
   SegmentPlayed played{reference, static_cast<unsigned>(digests.size()), start};
-  if (playback.start_offset > 0s) played.start_offset = playback.start_offset;
+  if (const Duration offset = slice.get_start_time() + playback.start_offset; offset > 0s)
+    played.start_offset = offset;
+  if (!slice.is_last()) played.end_offset = slice.get_end_time();
   if (playback.rate != 1) played.playback_rate = playback.rate;
   buffer_.push_back({played, is_last});
   play_timer_.start_no_later_than(recorder.to_time_point(start));

@@ -37,7 +37,8 @@ class Player final : public SessionObserver, public PageObserver {
     bool is_last = false;
   };
   void start_session();
-  void buffer_segment(SegmentKey key, const LayerDigests& digests, SegmentPlayback playback = {});
+  void buffer_segment(SegmentKey key, const LayerDigests& digests, SegmentPlayback playback = {},
+                      bool is_part = false);
   void play_next_segment();
 
   ndn::Name name_;

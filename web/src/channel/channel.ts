@@ -216,6 +216,7 @@ export class Channel {
     const playback = state !== "idle" && {
       request: policy.getRequestId(),
       segment: policy.getNextSegment(),
+      quarter: policy.getNextQuarter() || undefined,
       buffer_ms: Math.round(policy.getBufferedTime(now)),
       waited_ms: Math.round(policy.getWaitedTime(now)),
       session: this.reporter.getOutcome(now),
@@ -233,7 +234,7 @@ let pageChannel: Channel | undefined;
 
 /** Returns the one channel of this page, which the first call opens. */
 export function getChannel(): Channel {
-  const url = `${location.origin.replace("http", "ws")}/channel`;
+  const url = `${location.origin.replace("http", "ws")}/channel?slices=1`;
   return (pageChannel ??= new Channel(
     () => new WebSocket(url),
     (path, options) => fetch(path, options),

@@ -17,6 +17,7 @@ export interface Subscription {
   prefers_sound_only?: true;
   accepts_thinned: true;
   accepts_fallback: true;
+  has_played_parts?: true;
   copies?: { id: string; first: number; layers: string };
 }
 
@@ -65,6 +66,10 @@ export interface SegmentMessage {
   max_delay_ms?: number;
   offset_ms?: number;
   rate?: number;
+  /** The first quarter and the end of a slice. Absent for a whole segment. */
+  quarters?: [number, number];
+  /** This last slice ends with the manifest, so the slices together are a copy of the segment. */
+  has_manifest?: true;
   is_radio_idle?: true;
   /** The page keeps this base layer, and plays it only if the segment does not follow in time. */
   is_fallback?: true;

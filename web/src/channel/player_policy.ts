@@ -3,6 +3,7 @@
 import instantiatePolicy from "./policy_bindings.cpp";
 
 export const DEFAULT_SEGMENT = -1;
+export const QUARTER_COUNT = 4;
 /** In the order of the C++ enumerators. */
 export const VIEWER_STATES = ["idle", "starting", "playing", "stalled", "paused"] as const;
 export const ACTIONS = [
@@ -34,10 +35,18 @@ export interface PlayerPolicy {
     headerReceivedAt: number,
     liveMs: number,
     maxDelayMs: number,
+    firstQuarter: number,
   ): 0 | 1;
   computeSlowStartTime(transferMs: number): number;
   onVersionChanged(): void;
-  onSegment(now: number, segment: number, isJump: boolean, startTime: number, playMs: number): void;
+  onSegment(
+    now: number,
+    segment: number,
+    isJump: boolean,
+    startTime: number,
+    playMs: number,
+    endQuarter: number,
+  ): void;
   onFallback(segment: number): void;
   setRadioIdle(isIdle: boolean): void;
   onCopyMissing(): void;
@@ -52,6 +61,7 @@ export interface PlayerPolicy {
   getState(): number;
   getRequestId(): number;
   getNextSegment(): number;
+  getNextQuarter(): number;
   getBufferedTime(now: number): number;
   getWaitedTime(now: number): number;
   getOutageTime(): number;

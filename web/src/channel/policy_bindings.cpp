@@ -29,16 +29,18 @@ EXPORT_FUNCTION(onMessage)(Milliseconds now) { policy.on_message(now); }
 EXPORT_FUNCTION(onPart)(Milliseconds now) { policy.on_part(now); }
 EXPORT_FUNCTION(tryAcceptSegment)
 (Milliseconds now, int number, Milliseconds header_received_at, Milliseconds live_position,
- Milliseconds max_delay) {
-  return policy.try_accept_segment(now, {number, header_received_at, live_position, max_delay});
+ Milliseconds max_delay, int first_quarter) {
+  return policy.try_accept_segment(
+      now, {number, header_received_at, live_position, max_delay, first_quarter});
 }
 EXPORT_FUNCTION(computeSlowStartTime)(Milliseconds transfer_time) {
   return ridgecast::player::compute_slow_start_time(transfer_time);
 }
 EXPORT_FUNCTION(onVersionChanged)() { policy.on_version_changed(); }
 EXPORT_FUNCTION(onSegment)
-(Milliseconds now, int number, bool is_jump, Milliseconds start_time, Milliseconds play_time) {
-  policy.on_segment(now, number, is_jump, start_time, play_time);
+(Milliseconds now, int number, bool is_jump, Milliseconds start_time, Milliseconds play_time,
+ int end_quarter) {
+  policy.on_segment(now, number, is_jump, start_time, play_time, end_quarter);
 }
 EXPORT_FUNCTION(onFallback)(int number) { policy.on_fallback(number); }
 EXPORT_FUNCTION(setRadioIdle)(bool is_idle) { policy.set_radio_idle(is_idle); }
@@ -54,6 +56,7 @@ EXPORT_FUNCTION(isRefused)() { return policy.is_refused(); }
 EXPORT_FUNCTION(getState)() { return policy.get_status(0).state; }
 EXPORT_FUNCTION(getRequestId)() { return policy.get_status(0).request_id; }
 EXPORT_FUNCTION(getNextSegment)() { return policy.get_status(0).next_segment; }
+EXPORT_FUNCTION(getNextQuarter)() { return policy.get_status(0).next_quarter; }
 EXPORT_FUNCTION(getBufferedTime)(Milliseconds now) { return policy.get_status(now).buffered_time; }
 EXPORT_FUNCTION(getWaitedTime)(Milliseconds now) { return policy.get_status(now).waited_time; }
 EXPORT_FUNCTION(getOutageTime)() { return policy.get_status(0).outage_time; }

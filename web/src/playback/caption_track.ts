@@ -20,7 +20,9 @@ export class CaptionTrack {
   #hasCaptions = false;
 
   addFragment(fragment: ArrayBuffer): void {
-    const { decodeTime, sampleDuration, samples } = demuxFragment(fragment).pop()!;
+    const track = demuxFragment(fragment).pop();
+    if (!track) return;
+    const { decodeTime, sampleDuration, samples } = track;
     samples.forEach((packet, index) => {
       const text = readCaption(new Uint8Array(packet));
       if (text === undefined) return;

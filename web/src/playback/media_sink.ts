@@ -13,8 +13,11 @@ export interface MediaSink {
   openStream(initSegment: ArrayBuffer, mediaType: MediaType): Promise<void>;
   /** Discards all media. The next appended segment contains `position`. */
   seekTo(position: number): Promise<void>;
-  /** It plays at `rate`, with its pitch preserved. Rejects if the media cannot be decoded. */
-  appendSegment(segment: ArrayBuffer, rate?: number): Promise<void>;
+  /**
+   * It plays at `rate`, with its pitch preserved. With fewer `seconds` than a segment has, it is a
+   * slice, and only a segment's first one has a key frame. Rejects if the media cannot be decoded.
+   */
+  appendSegment(segment: ArrayBuffer, rate?: number, seconds?: number): Promise<void>;
   /** Returns true if the decoder lacks appended media that has yet to play. */
   needsRefill?(): boolean;
   /** Gives the decoder as much of that media as it takes. */

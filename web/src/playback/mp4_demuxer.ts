@@ -29,18 +29,24 @@ function findBox(parent: DataView<ArrayBuffer>, type: string): DataView<ArrayBuf
   return box;
 }
 
-/** Returns the video track, then any audio track. It reads only the box layout of the gateway. */
+/**
+ * Returns the video track, then any audio track. It reads only the box layout of the gateway. A
+ * stored segment can have several fragments, and the slice after the end of a feed has none.
+ */
 export function demuxFragment(file: ArrayBuffer): TrackSamples[] {
-  const moof = findBox(new DataView(file), "moof");
-  return findBoxes(moof, "traf").map((traf) => {
-    const trun = findBox(traf, "trun");
-    let offset = moof.byteOffset - BOX_HEADER_SIZE + trun.getUint32(8);
-    return {
-      decodeTime: Number(findBox(traf, "tfdt").getBigUint64(4)),
-      sampleDuration: findBox(traf, "tfhd").getUint32(8),
-      samples: Array.from({ length: trun.getUint32(4) }, (_, index) =>
-        file.slice(offset, (offset += trun.getUint32(16 + 4 * index))),
-      ),
-    };
-  });
+  const tracks: TrackSamples[] = [];
+  for (const moof of findBoxes(new DataView(file), "moof")) {
+    findBoxes(moof, "traf").forEach((traf, trackIndex) => {
+      const trun = findBox(traf, "trun");
+      let offset = moof.byteOffset - BOX_HEADER_SIZE + trun.getUint32(8);
+      const { samples } = (tracks[trackIndex] ??= {
+        decodeTime: Number(findBox(traf, "tfdt").getBigUint64(4)),
+        sampleDuration: findBox(traf, "tfhd").getUint32(8),
+        samples: [] as ArrayBuffer[],
+      });
+      for (let index = 0; index < trun.getUint32(4); index++)
+        samples.push(file.slice(offset, (offset += trun.getUint32(16 + 4 * index))));
+    });
+  }
+  return tracks;
 }

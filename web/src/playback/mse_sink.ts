@@ -27,6 +27,7 @@ type Range = [start: number, end: number];
 interface QueuedSegment {
   bytes: ArrayBuffer;
   start: number;
+  end: number;
   rate: number;
   /** What the browser had buffered of it after the append. Absent until the browser accepts it. */
   range?: Range;
@@ -97,12 +98,11 @@ export class MseSink implements MediaSink {
     await this.#appendBytes(this.#initSegment);
   }
 
-  async appendSegment(segment: ArrayBuffer, rate = 1): Promise<void> {
-    this.#segments = this.#segments.filter(
-      ({ start }) => start + SEGMENT_SECONDS > this.#getPosition(),
-    );
-    this.#segments.push({ bytes: segment, start: this.#nextStart, rate });
-    this.#nextStart += SEGMENT_SECONDS;
+  async appendSegment(segment: ArrayBuffer, rate = 1, seconds = SEGMENT_SECONDS): Promise<void> {
+    this.#segments = this.#segments.filter(({ end }) => end > this.#getPlayedEnd());
+    const start = this.#nextStart;
+    this.#nextStart += seconds;
+    this.#segments.push({ bytes: segment, start, end: this.#nextStart, rate });
     await this.refillBuffer();
     if (this.#pendingPosition !== undefined) {
       // WebKitGTK can hang in a seek that arrives while it decodes its first frame.
@@ -123,15 +123,14 @@ export class MseSink implements MediaSink {
   async refillBuffer(): Promise<void> {
     for (const segment of this.#listMissingSegments()) {
       if (!(await this.#tryAppendBytes(segment.bytes))) {
-        const playedEnd = this.#getPosition() - (this.#getPosition() % SEGMENT_SECONDS);
+        const playedEnd = this.#getPlayedEnd();
         if (playedEnd > 0) await this.#removeBefore(playedEnd - RANGE_TOLERANCE_SECONDS);
         // Playback makes room, and the next call tries again.
         if (!(await this.#tryAppendBytes(segment.bytes))) return;
       }
       // Without a seek, the picture would go on only at the next key frame.
       if (segment.range && segment.start <= this.element.currentTime) this.element.currentTime += 0;
-      const { start } = segment;
-      const end = start + SEGMENT_SECONDS;
+      const { start, end } = segment;
       const range = this.#listRanges().find((range) => range[1] > start && range[0] < end);
       segment.range = range ? [Math.max(start, range[0]), Math.min(end, range[1])] : [0, 0];
     }
@@ -181,10 +180,15 @@ export class MseSink implements MediaSink {
     return this.#pendingPosition ?? this.element.currentTime;
   }
 
+  /** Returns the start of the segment that is playing. */
+  #getPlayedEnd(): number {
+    return this.#getPosition() - (this.#getPosition() % SEGMENT_SECONDS);
+  }
+
   /** A media element preserves the pitch by default. */
   #updateRate(): void {
     const position = this.#getPosition();
-    const rate = this.#segments.find(({ start }) => start + SEGMENT_SECONDS > position)?.rate ?? 1;
+    const rate = this.#segments.find(({ end }) => end > position)?.rate ?? 1;
     if (rate !== this.element.playbackRate) this.element.playbackRate = rate;
   }
 
@@ -199,12 +203,15 @@ export class MseSink implements MediaSink {
 
   #listMissingSegments(): QueuedSegment[] {
     const ranges = this.#listRanges();
-    return this.#segments.filter(({ range }) => {
-      if (!range) return true;
+    const evicted = this.#segments.find(({ range }) => {
+      if (!range) return false;
       const start = Math.max(range[0], this.#getPosition()) + RANGE_TOLERANCE_SECONDS;
       const end = range[1] - RANGE_TOLERANCE_SECONDS;
       return start < end && !ranges.some((other) => other[0] <= start && other[1] >= end);
     });
+    // A browser drops a slice unless it directly follows the earlier ones of its segment.
+    const refillStart = evicted ? evicted.start - (evicted.start % SEGMENT_SECONDS) : Infinity;
+    return this.#segments.filter(({ start, range }) => !range || start >= refillStart);
   }
 
   /** Chromium decodes the last few frames only once the stream has ended. An append reopens it. */

@@ -1,6 +1,6 @@
 import type { Channel, Subscriber } from "../channel/channel";
 import type { EndMessage, SegmentMessage, Subscription } from "../channel/messages";
-import { DEFAULT_SEGMENT, VIEWER_STATES } from "../channel/player_policy";
+import { DEFAULT_SEGMENT, QUARTER_COUNT, VIEWER_STATES } from "../channel/player_policy";
 import type { ReceivedSegment, Rendition } from "../channel/segment_assembler";
 import {
   isLive,
@@ -24,6 +24,7 @@ const OUTAGE_THRESHOLD_MS = 3000;
 const STALL_THRESHOLD_MS = 500;
 /** A sink stops a few frames before the end of its buffer. */
 const EMPTY_BUFFER_MS = 500;
+const QUARTER_SECONDS = SEGMENT_SECONDS / QUARTER_COUNT;
 const VERSION_PATTERN = /\/v=\d+$/;
 
 export type Failure = "not_found" | "unavailable" | "withdrawn" | "undecodable";
@@ -81,6 +82,7 @@ export class Session implements Subscriber {
   #hasRequestedLive = false;
   /** The viewer has watched a running feed, as opposed to having opened a recording. */
   #hasPlayedLive = false;
+  #hasPlayedParts?: true;
   /** No reachable pole stores the next segment, and none can tell where the version ends. */
   #isNextSegmentMissing = false;
   #acceptsSoundOnly = false;
@@ -205,12 +207,14 @@ export class Session implements Subscriber {
       is_live: this.#isFollowingLive && (this.#hasPlayedLive || !rendition),
       has_played_live: (rendition && this.#hasPlayedLive) || undefined,
       max_layers: this.#maxLayerCount,
-      received_layers: this.#layerCounts.get(nextSegment - 1) ?? 0,
+      received_layers:
+        this.#layerCounts.get(nextSegment) ?? this.#layerCounts.get(nextSegment - 1) ?? 0,
       accepts_sound_only: this.#acceptsSoundOnly || undefined,
       is_sound_only: rendition?.isSoundOnly || undefined,
       prefers_sound_only: this.#prefersSoundOnly || undefined,
       accepts_thinned: true,
       accepts_fallback: true,
+      has_played_parts: this.#hasPlayedParts,
       copies: this.#stored.describeCopies(rendition?.stream, nextSegment),
     };
   }
@@ -250,7 +254,12 @@ export class Session implements Subscriber {
     if (!isSameVersion) policy.onVersionChanged();
     const { number, live_ms: liveMs, max_delay_ms: maxDelayMs = 0 } = header;
     const now = performance.now();
-    if (body && !policy.tryAcceptSegment(now, number, headerReceivedAt, liveMs, maxDelayMs)) return;
+    const quarter = header.quarters?.[0] ?? 0;
+    if (
+      body &&
+      !policy.tryAcceptSegment(now, number, headerReceivedAt, liveMs, maxDelayMs, quarter)
+    )
+      return;
     this.#rendition = next;
     this.#hasPlayedLive ||= isLive(next.stream);
     const hasRequestedLive = this.#hasRequestedLive;
@@ -261,12 +270,14 @@ export class Session implements Subscriber {
     this.#isPinned = true;
     this.#failure = undefined;
     this.#liveOrigin = headerReceivedAt - header.live_ms;
-    if (body && !header.is_thinned)
-      this.#stored.saveSegment(next, header.number, header.layers, body);
+    if (header.quarters) this.#hasPlayedParts = true;
+    if (body && !header.is_thinned) this.#stored.saveSegment(next, header, body);
     const slowMs = header.live_ms > 0 ? policy.computeSlowStartTime(now - headerReceivedAt) : 0;
     const startTime = headerReceivedAt + header.hold_ms + slowMs;
     const playback = { ...header, offset_ms: Math.max(0, (header.offset_ms ?? 0) - slowMs) };
-    this.#addSegment(header.number, header.layers, header.is_jump, startTime, body, playback);
+    // A pole of an older release sends the whole of a segment whose first parts have played.
+    const isJump = header.is_jump || quarter !== policy.getNextQuarter();
+    this.#addSegment(header.number, header.layers, isJump, startTime, body, playback);
   }
 
   onEnd({ name, segment_count: segmentCount, is_length_estimated: isEstimated }: EndMessage): void {
@@ -380,7 +391,11 @@ export class Session implements Subscriber {
     isJump: boolean,
     startTime: number,
     body?: ArrayBuffer,
-    { offset_ms: offsetMs = 0, rate = 1 }: Partial<SegmentMessage> = {},
+    {
+      offset_ms: offsetMs = 0,
+      rate = 1,
+      quarters: [firstQuarter, endQuarter] = [0, QUARTER_COUNT],
+    }: Partial<SegmentMessage> = {},
   ): void {
     const { policy } = this.channel;
     const { position } = this.#sink.pollStatus();
@@ -389,8 +404,9 @@ export class Session implements Subscriber {
     const start = segment * SEGMENT_SECONDS + offsetMs / 1000;
     if (isFirst || isJump)
       this.#discardBuffer(toSegment(position) === segment && !offsetMs ? position : start);
-    const playMs = (1000 * SEGMENT_SECONDS - offsetMs) / rate;
-    policy.onSegment(performance.now(), segment, isJump, startTime, playMs);
+    const seconds = (endQuarter - firstQuarter) * QUARTER_SECONDS;
+    const playMs = (1000 * seconds - offsetMs) / rate;
+    policy.onSegment(performance.now(), segment, isJump, startTime, playMs, endQuarter);
     if ((isFirst || isJump) && VIEWER_STATES[policy.getState()] === "starting")
       this.#sink.holdPlayback();
     for (const key of this.#layerCounts.keys())
@@ -398,8 +414,8 @@ export class Session implements Subscriber {
     this.#layerCounts.set(segment, layerCount);
     this.#rates.set(segment, rate);
     for (const key of this.#rates.keys()) if (!this.#layerCounts.has(key)) this.#rates.delete(key);
-    this.#sink.appendSegment(body ?? this.#readCopy(segment), rate);
-    if (segment + 1 === this.#rendition!.stream.segment_count) this.#endPlayback();
+    this.#sink.appendSegment(body ?? this.#readCopy(segment), rate, seconds);
+    if (policy.getNextSegment() === this.#rendition!.stream.segment_count) this.#endPlayback();
   }
 
   async #readCopy(segment: number): Promise<ArrayBuffer | undefined> {
@@ -563,9 +579,14 @@ export class Session implements Subscriber {
 
   #getBufferedMs(position: number): number {
     if (this.#layerCounts.size === 0) return 0;
-    let seconds = this.channel.policy.getNextSegment() * SEGMENT_SECONDS - position;
+    const { policy } = this.channel;
+    const end =
+      policy.getNextSegment() * SEGMENT_SECONDS + policy.getNextQuarter() * QUARTER_SECONDS;
+    let seconds = end - position;
     for (const [segment, rate] of this.#rates) {
-      const unplayed = Math.min((segment + 1) * SEGMENT_SECONDS - position, SEGMENT_SECONDS);
+      const unplayed =
+        Math.min((segment + 1) * SEGMENT_SECONDS, end) -
+        Math.max(segment * SEGMENT_SECONDS, position);
       seconds += Math.max(0, unplayed) * (1 / rate - 1);
     }
     return 1000 * Math.max(0, seconds);

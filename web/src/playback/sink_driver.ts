@@ -104,12 +104,16 @@ export class SinkDriver {
   }
 
   /** Appends nothing if `body` resolves to undefined. */
-  appendSegment(body: ArrayBuffer | Promise<ArrayBuffer | undefined>, rate: number): void {
+  appendSegment(
+    body: ArrayBuffer | Promise<ArrayBuffer | undefined>,
+    rate: number,
+    seconds: number,
+  ): void {
     const generation = this.#generation;
     this.#enqueueCall(async (sink) => {
       const bytes = await body;
       if (bytes && generation === this.#generation) this.captions.addFragment(bytes);
-      if (bytes) await sink.appendSegment(bytes, rate);
+      if (bytes) await sink.appendSegment(bytes, rate, seconds);
       if (generation === this.#generation) this.#isSeeking = false;
     });
   }

@@ -1,6 +1,6 @@
-import type { Subscription } from "../channel/messages";
+import type { SegmentMessage, Subscription } from "../channel/messages";
 import type { Rendition } from "../channel/segment_assembler";
-import { SEGMENT_SECONDS, type ResolvedStream } from "../common/api";
+import { joinBytes, SEGMENT_SECONDS, type ResolvedStream } from "../common/api";
 import {
   copies,
   deleteCopies,
@@ -20,14 +20,28 @@ const READ_RETRY_DELAY_MS = 15_000;
 /** One session's use of the store. */
 export class StoredVideo {
   #retryAt = 0;
+  /** The slices so far of the latest segment, and what identifies the one that can follow them. */
+  #slices: Uint8Array[] = [];
+  #nextSliceKey?: string;
 
   constructor(private readonly name: string) {}
 
-  saveSegment(rendition: Rendition, segment: number, layerCount: number, body: ArrayBuffer): void {
+  /** A segment that arrives in slices is stored if all of them have the same layers. */
+  saveSegment(rendition: Rendition, header: SegmentMessage, body: ArrayBuffer): void {
     if (rendition.isSoundOnly) return;
+    if (header.quarters) {
+      const sliceKey = `${header.number} ${header.layers} `;
+      const [first, end] = header.quarters;
+      if (first === 0) this.#slices = [];
+      else if (this.#nextSliceKey !== sliceKey + first) return;
+      this.#nextSliceKey = sliceKey + end;
+      this.#slices.push(new Uint8Array(body));
+      if (!header.has_manifest) return;
+      body = joinBytes(this.#slices.splice(0)).buffer;
+    }
     // The viewer may have deleted the store since the previous segment.
     saveCopy(rendition.stream, INIT_SEGMENT, 1, rendition.initSegment);
-    saveCopy(rendition.stream, segment, layerCount, body);
+    saveCopy(rendition.stream, header.number, header.layers, body);
   }
 
   /** Deletes one version, or all versions of an unversioned `name`. */

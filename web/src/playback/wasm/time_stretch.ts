@@ -1,4 +1,5 @@
-const SPLICE_COUNT = 5;
+/** 0.4 s at 48 kHz: five splices in a segment, and one in a quarter. */
+const SPLICE_INTERVAL = 19_200;
 /** 10 ms at 48 kHz. A search of this far in each direction covers one period of 50 Hz. */
 const SEARCH_LENGTH = 480;
 const CROSSFADE_LENGTH = 960;
@@ -14,13 +15,14 @@ type Samples = Float32Array<ArrayBuffer>;
  */
 export function stretchTime(channels: Samples[], rate: number): Samples[] {
   const inputLength = channels[0]!.length;
-  if (rate === 1 || inputLength < 8 * SPLICE_COUNT * CROSSFADE_LENGTH) return channels;
+  const spliceCount = Math.floor(inputLength / SPLICE_INTERVAL);
+  if (rate === 1 || spliceCount === 0) return channels;
   const totalShift = inputLength - inputLength / rate;
   // Between two splices, output sample i is input sample i + shift.
   const splices = [{ start: 0, shift: 0 }];
-  for (let index = 1; index <= SPLICE_COUNT; index++) {
-    const start = Math.round(((inputLength / rate) * (index - 0.5)) / SPLICE_COUNT);
-    const nominalIndex = start + Math.round((totalShift * index) / SPLICE_COUNT);
+  for (let index = 1; index <= spliceCount; index++) {
+    const start = Math.round(((inputLength / rate) * (index - 0.5)) / spliceCount);
+    const nominalIndex = start + Math.round((totalShift * index) / spliceCount);
     const sourceIndex = start + splices.at(-1)!.shift;
     splices.push({ start, shift: findSimilarIndex(channels, sourceIndex, nominalIndex) - start });
   }

@@ -1,3 +1,4 @@
+import { SEGMENT_SECONDS } from "../../common/api";
 import { sleep } from "../../common/async";
 import type { MediaSink, MediaType, SinkStatus } from "../media_sink";
 import { AudioClock } from "./audio_clock";
@@ -65,11 +66,12 @@ export class WasmSink implements MediaSink {
     return Promise.resolve();
   }
 
-  async appendSegment(segment: ArrayBuffer, rate = 1): Promise<void> {
+  async appendSegment(segment: ArrayBuffer, rate = 1, seconds = SEGMENT_SECONDS): Promise<void> {
     const tracks = demuxFragment(segment);
     const video = this.#mediaType === "video" ? tracks.shift() : undefined;
     const [audio] = tracks;
     const mainTrack = video ?? audio;
+    if (!mainTrack && seconds < SEGMENT_SECONDS) return;
     if (!mainTrack) throw new Error("the segment has no track");
     // A thinned segment has half of the usual frame rate.
     const samplesPerSecond = (video ? VIDEO_TIMESCALE : AUDIO_TIMESCALE) / mainTrack.sampleDuration;
@@ -83,10 +85,11 @@ export class WasmSink implements MediaSink {
       playTime = duration * (stretched[0]!.length / channels[0]!.length);
       this.#clock.addChunk(time, stretched);
     }
+    const startsSegment = position % SEGMENT_SECONDS === 0;
     const actualRate = duration / playTime;
     video?.samples.forEach((data, index) => {
       const frameTime = time + index / samplesPerSecond / actualRate;
-      this.#frames.push({ position: frameTime, isKeyFrame: index === 0, data });
+      this.#frames.push({ position: frameTime, isKeyFrame: index === 0 && startsSegment, data });
     });
     this.#rateSpans.push({ time, position, rate: actualRate });
     this.#timeShift += playTime - duration;
