@@ -39,8 +39,7 @@ These later runs include overhearing, and the first two were stopped early. They
 | `festival-large`, to about 96 s of 120 | 0.97 of 656 | 0.17 of 1,192 |
 | `clip-import` | 1.0 of 542 | 0.27 of 300 |
 
-`festival-large` as a whole has 0.45, and misses the aim of 0.95. Each of its four replay publishers produces eight feeds' worth of video beside a crowd. One such publisher among 1,100 viewers on 144 poles had 0.99.
-Whether the shrinking share, the four slots or the channel itself is the limit was not traced.
+`custody-backlog` later ran to its end, with 1.0 for all layers. `festival-large` as a whole has 0.45, and misses the aim of 0.95; [what holds its clips back](handover-beside-a-crowd.md) has the cause.
 
 On `custody-backlog` the picture rose. The old hand-over replaced poles whose receipts the budget had refused, and 604 surplus copies were made and released; now none is.
 
@@ -60,7 +59,10 @@ A custodian offers 128 segments at a time, and its interval follows the size of 
 | real daemons, 400 segments of 795 kB, on a model of a card with 15 MB/s and 50 ms syncs | 2.3 MB/s, 3.1 syncs a segment | 5.1 MB/s, 0.46 syncs a segment |
 
 The aim was 7.5 MB/s. SQLite writes each byte twice, to its log and to the database, so this store's limit on that card is 7.4 MB/s, and the card was busy for 87% of the run.
-Going further needs video in files of its own, which an earlier release could not read after a rollback. Repair at a peak was not measured.
+Going further needs video in files of its own, which an earlier release could not read after a rollback.
+
+**At a peak.** `custody-backlog` for 300 s, with a custodian of the main stage killed at 170 s (seed 1): hand-over stayed at 1.0 and good sessions at 0.9997. Repair began after the loss timeout of 60 s,
+and in the remaining 70 s moved the top layer of 70 of the 145 sampled segments that the pole had held, about two segments a second of all 313.
 
 ## Slow cards
 
@@ -89,7 +91,28 @@ Custodians still make and release some surplus copies on such cards, probably wh
 | advertisements; each pole takes the nearest holder | 0.81 | 0 | 44 s |
 | all poles take the same holder for a stream, on a tree (measured together with overhearing) | 0.97 | | 48 s |
 
-The aim was 0.98, and the site has 0.97 with its publishers present. With no search left, the rest is base layers that fill the backbone. A lone viewer's picture is set by the airtime price, which was not changed.
+The aim was 0.98, and the site has 0.97 with its publishers present. The guess was that the rest is base layers that fill the backbone. But the busiest channels stood at 0.83, and the failures came while the crowd arrived,
+not at the peak: slow starts, and stalls before the second segment. Each new viewer's pole fetched two segments ahead of a page that itself asks up to 8 s ahead.
+
+| `old-video-crowd`, seed 1 | good sessions | stalls | slow starts |
+| --- | --- | --- | --- |
+| two segments are prefetched | 0.962 | 41 | 52 |
+| one | 0.989 | 2 | 26 |
+| none | 0.997 | 1 | 8 |
+| none, and a page is sent 4 s ahead in place of 8 | 0.989 | 12 | 16 |
+
+The prefetch exists so that enhancement layers arrive in time, so it now stops only while a recording has just its base layer. That gives 0.997 on seed 1, and 0.995 on each of the unseen seeds 1001 and 1002.
+
+**A lone viewer.** Eight viewers of different old clips stood among 1,600 live viewers of ten feeds on 14 by 14 poles. A lone viewer bids 1 for a whole path, against prices that crowds set.
+
+| a clip's bid for its first enhancement layer | lone viewers, kbit/s | live viewers within 70 m | ratio | the site's mean |
+| --- | --- | --- | --- | --- |
+| as it is, seeds 1 and 2 | 561, 402 | 1,389, 1,535 | 0.40, 0.26 | 1,300, 1,261 |
+| 8 times, seed 1 | 788 | 1,400 | 0.56 | 1,318 |
+| 64 times, seed 1 | 848 | 1,352 | 0.63 | 1,292 |
+
+The factor of 8 meets the aim of one half there, and was not kept, because it applies to every replay. With 190 replay viewers on that site it raised them only from 330 to 360 kbit/s, and live viewers went from 1,054 to 1,079 on one seed
+and from 1,110 to 913 on another. It needs runs of `festival-full`, or a bid that falls with the number of clips on a channel.
 
 A first version also advertised partial copies, and viewers then stayed with a holder of two layers. Only whole copies are advertised.
 

@@ -303,9 +303,12 @@ void PlayoutService::prefetch_after(const PlayerRequest& request, unsigned layer
     if (fetches_.size() >= kMaxSharedFetchCount) {
       return environment_.counters.increment("drop.gateway_prefetch_table_full");
     }
+    const unsigned mesh_layer_count = limit_to_mesh(request.stream, layer_count);
+    // A player's own buffer covers the fetch of a recording's base layer. A prefetch would take the
+    // airtime of other players' first segments, and would not be urgent once it is needed.
+    if (mesh_layer_count == 1 && request.stream->segment_count) return;
     get_fetch(request.stream, segment)
-        ->request_layers(limit_to_mesh(request.stream, layer_count), /*is_urgent=*/false,
-                         request.needs_parts);
+        ->request_layers(mesh_layer_count, /*is_urgent=*/false, request.needs_parts);
   }
 }
 

@@ -132,6 +132,16 @@ TEST_F(PlayoutServiceTest, AnAbandonedRequestGetsNoAnswer) {
   EXPECT_TRUE(answers.empty());
 }
 
+TEST_F(PlayoutServiceTest, ABaseLayerAloneIsPrefetchedOnlyForARunningFeed) {
+  request_segment({.segment = 0, .max_layer_count = 1});
+  complete_fetch(0, create_segment(1));
+  EXPECT_EQ(consumer.fetches.size(), 3);
+  stream->segment_count = 100;
+  request_segment({.segment = 50, .max_layer_count = 1});
+  complete_fetch(3, create_segment(1));
+  EXPECT_EQ(consumer.fetches.size(), 4);
+}
+
 TEST_F(PlayoutServiceTest, NothingIsPrefetchedPastTheEndOfAClip) {
   stream->segment_count = 2;
   request_segment({});
