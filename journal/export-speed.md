@@ -42,6 +42,7 @@ Paths from different directions share only the channel of the exporting pole, wh
 | 2, from opposite arms | 11.3, 14.8 |
 | 4 | 16.0, 16.4, 16.7 |
 
-So `export --all --copy` runs four origins at once. The three custodians of one stream stand together, and fetching from all of them would gain nothing. A single name, and an archive from a corner of the site, stay at one path's rate.
+So `export --all --copy` runs four origins at once. With clips of 62 MB of real video, and alternating with 38ae53e0, the whole command ran at 13.5, 15.6 and 16.3 MB/s against 7.6, 7.9 and 7.1.
+The three custodians of one stream stand together, and fetching from all of them would gain nothing. A single name, and an archive from a corner of the site, stay at one path's rate.
 
 Repair on slow cards does not share this cause. Its limit is [the card](custody-by-ranges.md#repair), to which SQLite writes each byte twice.
