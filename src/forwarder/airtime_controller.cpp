@@ -71,6 +71,7 @@ Allocation AirtimeController::allocate_airtime() {
       (tuning_.max_utilization - compute_utilization(plan.base_rates, false)) /
       channel_.unicast.service_seconds;
   allocation.report.airtime_change = airtime - replaced_airtime_;
+  allocation.is_paused = is_paused();
   allocation.grants = std::move(plan.grants);
   return allocation;
 }
@@ -134,6 +135,12 @@ void AirtimeController::set_prices(AirtimeReport& report) {
       (std::max(load_, channel_.neighbor_total.busy_ratio + change) - tuning_.min_priced_load) /
       (2 * (tuning_.target_load - tuning_.min_priced_load));
   keep_factor_ = std::pow(std::clamp(congestion, 1e-3, 1.0), 2);
+  if (!is_dense_mesh()) return;
+  // Hidden senders fill a dense mesh far below the target load. If layers in use were free there,
+  // the first ones to be granted would exclude all later ones, whatever their audience.
+  const double add_factor = foreign_factor_ * std::exp(tuning_.raise_margin / tuning_.price_scale);
+  const double contention = std::clamp(3 * load_ / tuning_.contended_load - 2, 0.0, 1.0);
+  keep_factor_ = std::max(keep_factor_, contention * tuning_.keep_share * add_factor);
 }
 
 double AirtimeController::estimate_peak_busy_ratio() const {
@@ -200,8 +207,7 @@ AirtimeController::Plan AirtimeController::plan_layers(
     // new viewers' base layers cause, a channel that was saturated for a whole window, or
     // repeated pauses.
     const bool may_drop = layer >= demand.min_ceiling ||
-                          channel_.busy_ratio > tuning_.max_utilization ||
-                          channel_.pause_ratio > tuning_.max_pause_ratio ||
+                          channel_.busy_ratio > tuning_.max_utilization || is_paused() ||
                           compute_airtime(reserved) > tuning_.target_load ||
                           (grant.is_broadcast && utilization > tuning_.max_beacon_utilization +
                                                                    tuning_.add_utilization_margin);
@@ -246,8 +252,16 @@ double AirtimeController::compute_transfer_share(const AirtimeReport& report) co
          (1 + neighbors.transfer_sender_count);
 }
 
+double AirtimeController::compute_pause_ratio() const {
+  if (!is_dense_mesh()) return channel_.pause_ratio;
+  const double busy_ratio = std::max(channel_.busy_ratio, channel_.neighbor_total.busy_ratio);
+  const double weight =
+      (busy_ratio - tuning_.min_priced_load) / (tuning_.target_load - tuning_.min_priced_load);
+  return channel_.pause_ratio * std::clamp(weight, 0.0, 1.0);
+}
+
 double AirtimeController::compute_pause_load() const {
-  return tuning_.pause_load * std::pow(channel_.pause_ratio, 2);
+  return tuning_.pause_load * std::pow(pause_ratio_, 2);
 }
 
 double AirtimeController::compute_airtime(const FrameRates& rates) const {
@@ -289,8 +303,12 @@ double AirtimeController::compute_price(const FrameRates& rates) const {
 double AirtimeController::compute_unit_charge(const Demand& demand, unsigned layer,
                                               bool is_broadcast) const {
   // The charge follows the rate up to the layer, so each doubling of a viewer's rate is worth the
-  // same.
-  return sum_frame_rates(demand, 0, layer + 1) * get_copy_count(demand, is_broadcast) *
+  // same. In a dense mesh it follows the square root, so a large audience's top layer can outbid a
+  // small one's lower layer.
+  const double frame_rate = sum_frame_rates(demand, 0, layer + 1);
+  const double charged_rate =
+      is_dense_mesh() ? std::sqrt(frame_rate * demand.frame_rates[0]) : frame_rate;
+  return charged_rate * get_copy_count(demand, is_broadcast) *
          get_queue(channel_, is_broadcast).frame_seconds * demand.copy_shares[layer];
 }
 

@@ -54,6 +54,8 @@ struct Allocation {
   bool has_idle_airtime = false;
   /// The unicast frames a second that the base layers leave. New viewers are refused beyond it.
   double spare_frame_rate = HUGE_VAL;
+  /// Pauses are frequent enough to drop unpaid layers at once.
+  bool is_paused = false;
   AirtimeReport report;
 };
 
@@ -89,7 +91,14 @@ class AirtimeController {
   double compute_transfer_share(const AirtimeReport& report) const;
   /// Returns the factor, from 0.01 to 1, by which heavy base layers and pauses shrink both shares.
   double compute_slack_factor(const AirtimeReport& report) const;
+  /// Returns the paused share of the time that counts as load. In a dense mesh, none counts while
+  /// all nearby channels have idle time: the long path of any new branch causes pauses too.
+  double compute_pause_ratio() const;
   double compute_pause_load() const;
+  bool is_paused() const { return pause_ratio_ > tuning_.max_pause_ratio; }
+  bool is_dense_mesh() const {
+    return channel_.neighbor_count > 0 && channel_.contenders.can_be_many();
+  }
   double compute_airtime(const FrameRates& rates) const;
   double compute_utilization(const FrameRates& rates, bool is_broadcast) const;
   /// Returns the utilization up to which `layer` of `demand` may fill its queue.
@@ -108,6 +117,7 @@ class AirtimeController {
   const Tuning& tuning_;
   double sender_count_ =
       std::min(1 + static_cast<double>(channel_.neighbor_count), tuning_.max_sender_count);
+  double pause_ratio_ = compute_pause_ratio();
   double transfer_airtime_ = channel_.unicast.transfer_rate * channel_.unicast.frame_seconds;
   /// The measured airtime that the allocation replaces.
   double replaced_airtime_ = 0;

@@ -48,6 +48,12 @@ unsigned count_repairable_layers(const PendingEntry& entry,
          spare_counts.begin();
 }
 
+Duration compute_layer_interval(const Face& face, const Tuning& tuning) {
+  const double frame_seconds = compute_unicast_seconds(face.get_properties());
+  return from_seconds(std::min(tuning.layer_interval_frame_count * frame_seconds,
+                               to_seconds(tuning.max_layer_interval)));
+}
+
 bool is_published(const PendingEntry& entry) {
   const StreamState& state = entry.state;
   return !state.stream->is_running_feed() ||
@@ -69,7 +75,8 @@ FaceScheduler::FaceScheduler(Environment& environment, PendingTable& table,
       flows_(environment, streams, options, std::bind_front(&Face::get_channel, &face)),
       broadcast_medium_(environment.scheduler, face),
       groups_(environment, table, face, broadcast_medium_, max_kbps),
-      unicasts_(environment, table, face, max_kbps, options.tuning.layer_interval, &flows_),
+      unicasts_(environment, table, face, max_kbps, compute_layer_interval(face, options.tuning),
+                &flows_),
       timer_(environment.scheduler, [this] { update_allocation(); }) {
   if (max_kbps == 0 || std::isinf(max_kbps)) return;
   face.set_control_listener([this, &pacer = table.get_send_pacer(), max_kbps](std::size_t size) {

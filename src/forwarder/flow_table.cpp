@@ -125,12 +125,8 @@ LayerValues FlowTable::compute_upstream_bids(StreamId stream, bool is_last_hop) 
     for (unsigned layer = 0; layer < kMaxLayerCount; ++layer)
       sum[layer] += std::max(bids[layer] - flow.get_grant().charges[layer], 0.0);
   }
-  if (!is_last_hop || sum[0] == 0) return sum;
-  const Tuning& tuning = options_.tuning;
-  const double typical_count =
-      std::max(allocation_.report.viewer_count * tuning.typical_audience_share, 1.0);
-  const double weight = is_live ? std::pow(sum[0] / typical_count, tuning.audience_exponent - 1)
-                                : std::min(sum[0], tuning.max_clip_bid);
+  if (!is_last_hop || is_live) return sum;
+  const double weight = std::min(sum[0], options_.tuning.max_clip_bid);
   for (double& bid : sum) bid *= weight;
   return sum;
 }
@@ -158,13 +154,12 @@ void FlowTable::update_allocation() {
     share_transmissions(siblings);
     siblings.clear();
   }
-  const ChannelState& channel = get_channel_();
-  allocation_ = AirtimeController::compute_allocation(channel, demands, options_.tuning);
+  allocation_ = AirtimeController::compute_allocation(get_channel_(), demands, options_.tuning);
   for (std::size_t index = 0; auto& [key, flow] : flows_) {
     Grant& grant = allocation_.grants[index];
     if (!options_.use_admission) grant.ceiling = max_layer_count_;
-    flow.apply_grant(demands[index++], grant, channel.pause_ratio > options_.tuning.max_pause_ratio,
-                     options_.tuning, environment_.random, now);
+    flow.apply_grant(demands[index++], grant, allocation_.is_paused, options_.tuning,
+                     environment_.random, now);
   }
 }
 

@@ -60,8 +60,8 @@ class FlowTable {
   bool can_replace_flow(const Stream& stream) const;
   /// Returns the most layers of `stream` that a browser which has just roamed here was getting.
   unsigned count_arriving_layers(StreamId stream) const;
-  /// Returns what is left of the bids for `stream` once this hop is paid. `is_last_hop` weights
-  /// them by the stream's share of the audience.
+  /// Returns what is left of the bids for `stream` once this hop is paid. `is_last_hop` raises
+  /// those for a clip; see Tuning::max_clip_bid.
   LayerValues compute_upstream_bids(StreamId stream, bool is_last_hop) const;
 
  private:

@@ -204,7 +204,7 @@ struct TransportTuning {
   /// How long after its parent's last symbol of a layer a listener asks for what it has missed; for
   /// a base layer, half as long. Meanwhile other senders and its siblings' repairs supply some.
   Duration relay_capture_wait = 40ms;
-  Duration leaf_capture_wait = 250ms;
+  Duration leaf_capture_wait = 120ms;
   /// Further overheard symbols postpone a repair for at most this long, since they can be forged.
   Duration max_overhearing_time = 400ms;
 

@@ -21,9 +21,13 @@ struct Tuning {
   double busy_ratio_decrement = 0.12;
   /// The share of its bid that an average viewer pays for one hop at the target load.
   double hop_budget = 0.3;
-  /// A layer in use pays nothing below this load, and the whole price as far above the target. So
-  /// only congestion removes it, and not a mere change in the number of viewers.
+  /// Congestion begins at this load. A layer in use pays nothing for it here, and the whole price
+  /// as far above the target.
   double min_priced_load = 0.65;
+  /// In a dense mesh, a layer in use pays at least `keep_share` of a new layer's charge at
+  /// `contended_load`, and from two thirds of that load a part of it. At 1, the loop oscillates.
+  double keep_share = 0.3;
+  double contended_load = 0.45;
   /// A new layer must be worth its price at a load that is higher by this many times the load that
   /// this face does not control. The margin is the room for a burst of new viewers.
   double foreign_margin = 0.45;
@@ -45,10 +49,6 @@ struct Tuning {
   double max_barrier_factor = 25;
   /// Neighbours learn at once of a change in this face's airtime by more than this share.
   double urgent_airtime_change = 0.02;
-  /// A feed's bid at a pole grows with this power of its viewers there, so that popular feeds do
-  /// not keep the others at the base layer. It equals their number at `typical_audience_share`.
-  double audience_exponent = 0.5;
-  double typical_audience_share = 0.25;
   /// The most that one viewer of a clip bids, because later viewers find its segments in the cache.
   double max_clip_bid = 3;
   /// The most that one sender takes for the hand-over of new video, under any load. Viewers'
@@ -75,9 +75,11 @@ struct Tuning {
   /// crowd's arrival makes base layers late for a few seconds, whatever the enhancement layers
   /// take.
   Duration short_raise_delay = 5s;
-  /// A camera starts each enhancement layer this long after the one below it. Sent at once, they
-  /// would saturate the channel while the base layer is still on its way.
-  Duration layer_interval = 250ms;
+  /// A camera starts each enhancement layer after the one below it by the airtime of this many
+  /// frames, at most `max_layer_interval`. Sent at once, they would saturate the channel while the
+  /// base layer is still on its way.
+  double layer_interval_frame_count = 2800;
+  Duration max_layer_interval = 250ms;
   /// New branches of live feeds first fetch a backlog, which no measurement shows yet. Unless the
   /// channel is idle, one gets a base-only segment for each `catch_up_airtime` that its base layer
   /// takes.

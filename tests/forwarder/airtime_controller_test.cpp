@@ -113,6 +113,46 @@ TEST_F(AirtimeControllerTest, LayerInUseIsFreeUntilTheChannelIsCongested) {
   EXPECT_THAT(compute_ceilings(), ElementsAre(3));
 }
 
+/// A relay in a grid of poles, with 1,000 viewers behind its neighbours.
+class DenseMeshTest : public AirtimeControllerTest {
+ protected:
+  DenseMeshTest() {
+    channel.unicast = {.frame_seconds = 5e-5, .service_seconds = 3e-4};
+    channel.contenders = {.max_count = 81, .count = 22};
+    channel.neighbor_count = 9;
+    channel.neighbor_total.viewer_count = 1000;
+    channel.busy_ratio = 0.5;
+  }
+};
+
+TEST_F(DenseMeshTest, LayerOfFewViewersYieldsOnceTheChannelIsContended) {
+  channel.unicast.allocated_rate = 600;
+  add_demand(0.5, 4);
+  add_demand(30, 4);
+  EXPECT_THAT(compute_ceilings(), ElementsAre(testing::Lt(4), 4));
+  channel.busy_ratio = 0.25;
+  EXPECT_THAT(compute_ceilings(), ElementsAre(4, 4));
+}
+
+TEST_F(DenseMeshTest, NewLayerCostsOverThreeTimesAsMuchAsOneInUse) {
+  add_demand(30, 3).is_settled = true;
+  add_demand(30, 4).is_settled = true;
+  const std::vector<Grant> grants = compute_allocation().grants;
+  EXPECT_NEAR(grants[1].charges[3] / grants[0].charges[3], tuning.keep_share, 1e-9);
+  EXPECT_NEAR(grants[1].charges[3] / grants[1].charges[2], std::sqrt(2), 1e-9);
+}
+
+TEST_F(DenseMeshTest, PausesDropLayersOnlyNearABusyChannel) {
+  channel.unicast.allocated_rate = 300;
+  channel.pause_ratio = 0.9;
+  add_demand(3, 4).min_ceiling = 4;
+  EXPECT_THAT(compute_ceilings(), ElementsAre(4));
+  EXPECT_FALSE(compute_allocation().is_paused);
+  channel.neighbor_total.busy_ratio = 0.9;
+  EXPECT_THAT(compute_ceilings(), ElementsAre(testing::Lt(4)));
+  EXPECT_TRUE(compute_allocation().is_paused);
+}
+
 TEST_F(AirtimeControllerTest, NewFlowGetsRoomThatASettledOneLeaves) {
   channel.unicast.service_seconds = 2.8e-3;
   add_demand(100, 3);

@@ -82,7 +82,7 @@ TEST_F(FlowTableTest, UpstreamBidSumsTheLatestBidOfEachPoleUntilItExpires) {
   EXPECT_EQ(flows.compute_upstream_bids(stream->id, false)[0], 4);
 }
 
-TEST_F(FlowTableTest, UnpopularFeedBidsMoreForEachViewerButLessInTotal) {
+TEST_F(FlowTableTest, EachViewerOfAFeedBidsTheSameWhateverItsAudience) {
   const auto add_feed = [&](std::uint64_t id, std::uint64_t viewer_count) {
     auto feed = std::make_shared<Stream>();
     feed->id = StreamId{id};
@@ -97,8 +97,8 @@ TEST_F(FlowTableTest, UnpopularFeedBidsMoreForEachViewerButLessInTotal) {
   const StreamId unpopular_feed = add_feed(2, 10);
   const double popular_bid = flows.compute_upstream_bids(popular_feed, true)[0];
   const double unpopular_bid = flows.compute_upstream_bids(unpopular_feed, true)[0];
-  EXPECT_GT(unpopular_bid / 10, 2 * popular_bid / 90);
-  EXPECT_LT(unpopular_bid, popular_bid);
+  EXPECT_DOUBLE_EQ(popular_bid, 90);
+  EXPECT_DOUBLE_EQ(unpopular_bid, 10);
 }
 
 TEST_F(FlowTableTest, BrowserBaseRateLeavesOutOtherFlows) {
