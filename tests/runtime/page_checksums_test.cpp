@@ -156,14 +156,23 @@ class PageChecksumsTest : public LoopFixture {
     return contents.str();
   }
 
+  void wait_for_overwrites() {
+    // The storage has entries of its own until it has overwritten the values and the free pages.
+    run_until([&] {
+      bool has_entry = false;
+      for (const char* prefix : {"destroyed/", "uncleared-pages/"})
+        storage->scan_prefix(prefix, [&](const auto&...) { has_entry = true; });
+      return !has_entry;
+    });
+  }
+
   /// Destroys the values from `first` to `end`, and waits until no page of the file has their
   /// bytes.
   void expect_values_are_overwritten(unsigned first, unsigned end) {
     commit_changes([&] {
       for (unsigned index = first; index < end; ++index) storage->destroy_value(make_key(index));
     });
-    // Each commit takes its turn with one overwrite.
-    for (unsigned index = first; index <= end; ++index) commit_changes([] {});
+    wait_for_overwrites();
     storage.reset();
     const std::string contents = read_database();
     for (unsigned index = first; index < end; ++index) {
@@ -388,8 +397,7 @@ TEST_F(PageChecksumsTest, OverwriteOfFreeSpaceClearsEvictedValuesAlsoAcrossARest
   erase_values(kStoredValueCount, kEvictedEnd);
   storage->overwrite_free_space();
   open_storage();
-  for (int step = 0; step < 10; ++step) commit_changes([] {});
-  EXPECT_FALSE(storage->read_value("uncleared-pages/1"));
+  wait_for_overwrites();
   storage.reset();
   const std::string contents = read_database();
   for (unsigned index = kStoredValueCount; index < kEvictedEnd; index += 7) {
