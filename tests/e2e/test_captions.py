@@ -146,6 +146,29 @@ def test_line21_captions_of_the_first_channel_are_published(
     check_cues(cues, [(0.5, 2.5, "POP ON"), (3.1, 4.1, "UP"), (4.1, 5, "UP\nGO")], tolerance=0.25)
 
 
+def test_drawings_comments_and_repeated_layers_of_ass_are_not_published(
+    captioned_site: GatewaySite, tmp_path: Path
+) -> None:
+    texts = [r"{\p1}m 0 0 l 9 0 9 9{\p0}", r"{\bord3}One, two", r"{a note}One,{*\pos(1,2)} two"]
+    (tmp_path / "a.ass").write_text(
+        "[Script Info]\n[Events]\n"
+        + "".join(f"Dialogue: 0,0:00:00.50,0:00:02.00,Default,,0,0,0,,{text}\n" for text in texts)
+    )
+    path = create_pattern(tmp_path / "a.mkv", f"-i {tmp_path / 'a.ass'} -c:s copy")
+    publish_file(captioned_site, "/hartwell/replay/styled", path)
+    check_cues(fetch_hls_cues(captioned_site, "/hartwell/replay/styled"), [(0.5, 2, "One, two")])
+
+
+def test_subrip_keeps_braces_and_backslashes_and_a_cue_with_no_duration_ends_at_the_next(
+    captioned_site: GatewaySite, tmp_path: Path
+) -> None:
+    text = r"{music} yes\no"
+    contents = f"1\n00:00:01,000 --> 00:00:01,000\nA\n\n2\n00:00:03,000 --> 00:00:04,000\n{text}\n"
+    path = create_subtitled_file(tmp_path / "a.mkv", "copy", contents.encode())
+    publish_file(captioned_site, "/hartwell/replay/open", path)
+    check_cues(fetch_hls_cues(captioned_site, "/hartwell/replay/open"), [(1, 3, "A"), (3, 4, text)])
+
+
 def test_subtitles_that_are_not_utf8_get_a_notice(
     captioned_site: GatewaySite, tmp_path: Path
 ) -> None:

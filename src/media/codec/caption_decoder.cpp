@@ -1,6 +1,7 @@
 #include "media/codec/caption_decoder.hpp"
 
 #include <boost/algorithm/string.hpp>
+#include <cctype>
 
 #include "base/utf8.hpp"
 #include "base/wire.hpp"
@@ -16,18 +17,34 @@ constexpr std::size_t kMaxPendingCueCount = 256;
 /// CEA-608 states no duration, so this ends the last caption of a captioner that has failed.
 constexpr Duration kOpenCueTimeout = 16s;
 
-/// Returns the text of an event of ASS, which libavcodec's text decoders output, without styles.
-std::string extract_plain_text(std::string_view event) {
+/// Returns true if vector commands replace the text after the ASS override block `tags`.
+bool is_drawing_after(std::string_view tags, bool was_drawing) {
+  for (auto index = tags.find("\\p"); index != std::string_view::npos;
+       index = tags.find("\\p", index + 1)) {
+    const unsigned char scale = tags[index + 2];  // `tags` ends with '}'.
+    if (std::isdigit(scale) != 0) was_drawing = scale != '0';
+  }
+  return was_drawing;
+}
+
+/// Returns the text of an event of ASS, which libavcodec's text decoders output, without styles and
+/// drawings. Unless `is_ass_source`, the decoder may have left "{" and "\n" of the text unescaped.
+std::string extract_plain_text(std::string_view event, bool is_ass_source) {
+  const std::string_view block_start = is_ass_source ? "{" : "{\\";
+  const std::string_view escaped_characters = is_ass_source ? "Nnh{}\\" : "Nh{}\\";
   constexpr int kFieldCountBeforeText = 8;
   for (int index = 0; index < kFieldCountBeforeText; ++index)
     event.remove_prefix(event.find(',') + 1);
   std::string text;
-  while (!event.empty()) {
+  for (bool is_drawing = false; !event.empty();) {
     std::size_t size = 1;
-    if (event.starts_with("{\\") && event.find('}') != std::string_view::npos) {
+    if (event.starts_with(block_start) && event.find('}') != std::string_view::npos) {
       size = event.find('}') + 1;
+      is_drawing = is_drawing_after(event.substr(0, size), is_drawing);
+    } else if (is_drawing) {
+      size = std::min(event.find('{', 1), event.size());
     } else if (event.size() > 1 && event[0] == '\\' &&
-               std::string_view("Nnh{}\\").find(event[1]) != std::string_view::npos) {
+               escaped_characters.find(event[1]) != std::string_view::npos) {
       text += event[1] == 'N' || event[1] == 'n' ? '\n' : event[1] == 'h' ? ' ' : event[1];
       size = 2;
     } else {
@@ -105,15 +122,17 @@ void CaptionDecoder::decode_packet(const AVCodecParameters& codec, AVPacket& pac
   if (has_subtitle == 0) return;
   const Duration start(packet.pts);
   const Duration duration = packet.duration > 0 ? Duration(packet.duration) : kOpenCueTimeout;
+  const bool is_ass_source = codec.codec_id == AV_CODEC_ID_ASS || codec.codec_id == AV_CODEC_ID_SSA;
   for (const AVSubtitleRect* rectangle : std::span(subtitle.rects, subtitle.num_rects)) {
-    if (packet.duration <= 0 && !cues_.empty())
+    if (std::exchange(is_last_cue_open_, false) && !cues_.empty())
       cues_.back().end = std::min(cues_.back().end, start);
     if (rectangle->ass == nullptr) continue;
-    std::string text = extract_plain_text(rectangle->ass);
+    std::string text = extract_plain_text(rectangle->ass, is_ass_source);
     if (text.empty()) continue;
     if (cues_.size() == kMaxPendingCueCount)
       return report_once_("Some subtitles are not published: too many precede their pictures");
     cues_.push_back({start, start + duration, std::move(text)});
+    is_last_cue_open_ = packet.duration <= 0;
   }
 }
 
@@ -124,10 +143,13 @@ void CaptionDecoder::label_picture(AVFrame& picture) {
   if (!has_subtitle_track_ && !context_) return;
   const Duration time(picture.pts);
   std::erase_if(cues_, [time](const Cue& cue) { return cue.end <= time; });
-  std::string text;
+  std::vector<std::string> cue_texts;
   for (const Cue& cue : cues_) {
-    if (cue.start <= time) text += (text.empty() ? "" : "\n") + cue.text;
+    // ASS repeats a text in several layers to draw its outline or shadow.
+    if (cue.start <= time && std::ranges::count(cue_texts, cue.text) == 0)
+      cue_texts.push_back(cue.text);
   }
+  std::string text = boost::join(cue_texts, "\n");
   if (text.size() > kMaxCaptionSize) {
     report_once_(fmt::format("Captions are cut to {} bytes", kMaxCaptionSize));
     text.resize(kMaxCaptionSize);

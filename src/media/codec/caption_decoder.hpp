@@ -34,6 +34,8 @@ class CaptionDecoder {
   bool is_second_channel_ = false;
   /// Those that have not ended, in order of arrival.
   std::deque<Cue> cues_;
+  /// The latest cue stated no duration, so the next one ends it.
+  bool is_last_cue_open_ = false;
 };
 
 }  // namespace ridgecast::media
