@@ -12,6 +12,8 @@ constexpr double kPeakDecayRate = 0.015;
 constexpr Duration kMinReserve = 550ms;
 /// Above this load, responses queue for each other, and stations are moved.
 constexpr double kIdleLoad = 0.15;
+/// Above this load, a page gets whole segments: each part costs a wake-up and a short aggregate.
+constexpr double kMaxPartLoad = 0.3;
 /// For each unit of load above kIdleLoad: the growth of the reserve, and of the whole delay.
 constexpr Duration kReservePerLoad = 1330ms;
 constexpr Duration kDelayPerLoad = 3900ms;
@@ -65,7 +67,10 @@ PlayoutTarget DelayController::compute_target(const DeliveryConditions& conditio
                                               TimePoint now) const {
   const double excess_load = std::max(conditions.load - kIdleLoad, 0.0);
   const Duration queue_time = multiply_time(kReservePerLoad, excess_load);
-  const Duration burst_time = std::clamp(conditions.burst_time - queue_time, 0us, kMaxBurstTime);
+  const unsigned part_count =
+      fixed_delay_ || conditions.load > kMaxPartLoad ? 1 : conditions.max_part_count;
+  const Duration burst_time =
+      std::clamp(conditions.burst_time / part_count - queue_time, 0us, kMaxBurstTime);
   const Duration mesh_time =
       std::max(conditions.transit_time + kPeakMargin,
                std::min(conditions.layer_transit_time, kMaxLayerTransitTime));
@@ -74,7 +79,6 @@ PlayoutTarget DelayController::compute_target(const DeliveryConditions& conditio
   // A busy radio carries few enhancement layers, so its allowance counts from the base layer.
   const Duration busy_time = conditions.transit_time + kPeakMargin + kMinReserve +
                              multiply_time(kDelayPerLoad, excess_load);
-  const unsigned part_count = fixed_delay_ || excess_load > 0 ? 1 : conditions.max_part_count;
   const Duration capture_time = kSegmentDuration / part_count;
   const Duration roam_reserve = conditions.has_fallback ? 0s : conditions.roam_time - kMinRoamTime;
   const Duration path_delay =

@@ -42,8 +42,7 @@ Result<Segment> package_part(const Stream& feed, PartId part, std::span<const By
 }
 
 Result<ManifestPtr> verify_part_manifest(const Stream& feed, PartId part, const Buffer& packet) {
-  Result<ManifestPtr> manifest =
-      verify_manifest(derive_part_stream(feed, part.count), packet);
+  Result<ManifestPtr> manifest = verify_manifest(derive_part_stream(feed, part.count), packet);
   if (!manifest) return manifest;
   if ((*manifest)->key.segment != get_sequence_number(part)) {
     return make_error(ErrorCode::invalid_input,

@@ -211,8 +211,15 @@ void UnicastDelivery::credit_symbols(const Face& face, unsigned block, PacketMas
   const unsigned layer = get_entry().segment->get_manifest()->blocks[block].layer;
   has_overheard_base_ |= layer == 0;
   queue_.record_overheard(*this, layer, std::popcount(useful));
-  mark_sent(face, block, take_lowest_packets(useful, std::lround(share * std::popcount(useful))),
-            is_coded || is_relay);
+  // A part's top layer fits one aggregate. A listener that missed it would wait for its timeout, so
+  // each gets one repair symbol of its own, which tells it that the part has been sent.
+  const bool needs_notice =
+      get_entry().is_part() && !is_coded && layer > 0 && useful == unsent &&
+      block + 1 == get_entry().segment->get_block_count(get_granted_layer_count());
+  const long credited_count = std::min<long>(std::lround(share * std::popcount(useful)),
+                                             std::popcount(useful) - (needs_notice ? 1 : 0));
+  mark_sent(face, block, take_lowest_packets(useful, credited_count),
+            is_coded || is_relay || needs_notice);
 }
 
 void UnicastDelivery::mark_sent(const Face& face, unsigned block, PacketMask sent,

@@ -114,7 +114,9 @@ class PlayoutService::SharedFetch {
           if (!result) requested_layer_count_ = 0;
           expiry_timer_.start_after(result ? kTuning.retention_period : 0s);
           store_result(std::move(result));
-          if (result_ && parts_.empty()) record_layer_transit_time(*result_, progressed_at_);
+          if (result_ && parts_.empty()) measure_layer_transit_time(*result_, progressed_at_);
+          if (const auto transit_time = std::exchange(layer_transit_time_, std::nullopt))
+            service_.live_edges_.record_layer_transit_time(stream_->id, *transit_time);
         });
   }
 
@@ -141,23 +143,24 @@ class PlayoutService::SharedFetch {
         part.is_final = parts_[index - 1].is_final;
       }
       if (part.is_final && !part.segment.layers.empty())
-        record_layer_transit_time(part.segment, service_.environment_.now());
+        measure_layer_transit_time(part.segment, service_.environment_.now());
       parts_[index] = std::move(part);
     }
     for (Waiter& waiter : waiters_) waiter.on_fetch_changed();
   }
 
   /// `segment` is a whole segment or a part, whose last layer arrived at `arrived_at`.
-  void record_layer_transit_time(const Segment& segment, TimePoint arrived_at) {
+  void measure_layer_transit_time(const Segment& segment, TimePoint arrived_at) {
     const SegmentNumber number = segment.manifest->key.segment;
     const auto published_at = service_.transport_.estimate_publication_time({stream_->id, number});
     // A later request measures the path only from then on.
     if (!published_at || requested_at_ >= *published_at) return;
     const bool has_all_layers = segment.layers.size() == stream_->layer_kbps.size();
-    service_.live_edges_.record_layer_transit_time(
-        stream_->id,
-        arrived_at - *published_at +
-            (has_all_layers ? 0s : kTuning.next_layer_time / PartId::decode_number(number).count));
+    const Duration next_layer_time =
+        has_all_layers ? 0s : kTuning.next_layer_time / PartId::decode_number(number).count;
+    // One late part costs the rest of its segment a layer, so the slowest stands for all.
+    layer_transit_time_ =
+        std::max(layer_transit_time_, std::optional(arrived_at - *published_at + next_layer_time));
   }
 
   void remove_from_service() {
@@ -173,6 +176,7 @@ class PlayoutService::SharedFetch {
   TimePoint requested_at_;
   /// When `result_` last gained a layer.
   TimePoint progressed_at_;
+  std::optional<Duration> layer_transit_time_;
   std::size_t supplied_bytes_ = 0;
   Result<Segment> result_;
   bool needs_parts_ = false;

@@ -345,7 +345,7 @@ void SegmentPusher::on_response(const PlayerResponse& response, bool is_sound_on
     return link_.send_segment(create_header(response.slice), response, is_sound_only);
   });
   if (!header) return report_error(header.error().code);
-  record_sent_segment(*header);
+  record_sent_segment(*header, response.parts);
   const double base_share = header->layer_count > 1 && get_video_kbps() > 0
                                 ? 1.0 * stream_->layer_kbps.front() / get_video_kbps()
                                 : 1;
@@ -406,8 +406,14 @@ SegmentMessage SegmentPusher::create_header(SegmentSlice slice) const {
   return header;
 }
 
-void SegmentPusher::record_sent_segment(const SegmentMessage& header) {
-  check_late_layers(header.layer_count);
+void SegmentPusher::record_sent_segment(const SegmentMessage& header,
+                                        std::span<const ReceivedPart> parts) {
+  const SegmentSlice slice = header.playback.slice;
+  check_late_layers(
+      header.layer_count,
+      slice.is_whole() || parts.empty()
+          ? context_.players.find_base_layer({stream_->id, header.number}).has_value()
+          : !parts[slice.first_quarter * parts.size() / SegmentSlice::kQuarterCount].is_final);
   if (!cursor_.has_started()) {
     if (is_following_live()) cursor_.retain_delay(get_live_feed().path, compute_live_delay());
     cursor_.hold_playback(header.hold_time, from_milliseconds(player::kMaxStartTime), now());

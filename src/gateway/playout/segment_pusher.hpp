@@ -81,7 +81,8 @@ class SegmentPusher {
   void update_target();
   SegmentPlayback plan_playback() const;
   /// Raises the delay if the mesh's layers were too late for a response of `layer_count` layers.
-  void check_late_layers(unsigned layer_count);
+  /// `is_mesh_late` is true if it is still delivering further ones.
+  void check_late_layers(unsigned layer_count, bool is_mesh_late);
   /// Returns the load of the page's access radio, or 0 if it has none.
   double get_load() const;
   bool is_radio_idle() const;
@@ -107,7 +108,8 @@ class SegmentPusher {
   void on_request_failed(ErrorCode code, bool is_sound_only);
   SegmentMessage create_header(SegmentSlice slice = {}) const;
   Duration get_live_position() const;
-  void record_sent_segment(const SegmentMessage& header);
+  /// See `parts` in PlayerResponse.
+  void record_sent_segment(const SegmentMessage& header, std::span<const ReceivedPart> parts = {});
   /// Returns true once the phone has acknowledged the segment that was sent last.
   bool poll_acknowledgement();
   void report_error(ErrorCode code);

@@ -36,15 +36,16 @@ void SegmentPusher::update_target() {
       now()));
 }
 
-void SegmentPusher::check_late_layers(unsigned layer_count) {
+void SegmentPusher::check_late_layers(unsigned layer_count, bool is_mesh_late) {
+  // The rest of a segment cannot have the layers that an earlier slice has lacked.
+  if (cursor_.get_next_quarter() > 0 && excused_layer_count_ > 0) return;
   const unsigned previous_count =
       std::max(subscription_.received_layer_count, std::exchange(excused_layer_count_, 0));
   // The scheduler lowers the ceiling of a page that misses layers for a long time. That is the
   // remedy only once a longer delay is none.
   if (layer_count >= previous_count || !is_following_live() || !cursor_.has_started() ||
       compute_live_delay() + kConsumerTuning.max_delay_excess >= PlayoutTarget::kMaxDelay ||
-      context_.fixed_live_delay ||
-      !context_.players.find_base_layer({stream_->id, cursor_.get_next_segment()}) ||
+      context_.fixed_live_delay || !is_mesh_late ||
       get_buffered_time() > get_target().get_min_enhancement_buffer())
     return;
   excused_layer_count_ = previous_count;
