@@ -219,7 +219,11 @@ TEST_P(PartRelayTest, TheRemainingPartsTakeAnotherPathWhenALinkFails) {
   mesh.set_link(mesh.get_sent_symbol_count(parent) > sent_count ? parent : children[1], children[0],
                 /*loss_ratio=*/1);
   wait_for_fetches();
-  check_bytes(fetch, number, GetParam());
+  check_bytes(fetch, number, 1);
+  // A new branch may begin with the base layer alone.
+  const auto parts = media::split_into_parts(PartCamera::create_payloads(number), GetParam());
+  for (unsigned index = 1; index < GetParam(); ++index)
+    EXPECT_TRUE(list_payloads(fetch.parts.at(index).segment).at(0) == parts.value()[index][0]);
 }
 
 TEST_P(PartRelayTest, EachHopPassesOnTheCamerasOfferAndNoClientCanNameAPart) {

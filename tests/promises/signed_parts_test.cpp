@@ -6,8 +6,18 @@ namespace {
 CheckResult simulate_ladder(unsigned part_count, std::string_view faults = "") {
   SitePlan plan = build_ladder_plan("browser", "/site/live", faults);
   plan.settings.part_count = part_count;
-  plan.settings.has_adaptive_delay = true;
   return simulate_and_check(plan);
+}
+
+/// Returns a fault that cuts the power of the nodes of `role` after the second part of a segment.
+std::string format_power_loss(std::string_view role, int duration_s) {
+  const CheckResult result = simulate_ladder(4);
+  const Playback& playback = *std::ranges::find_if(
+      result.sessions.at(0).playbacks,
+      [](const Playback& other) { return other.is_first_span && other.period.start > 40s; });
+  const Duration time = playback.period.start - playback.live_delay + 1300ms;
+  return fmt::format("{{ at_s = {}, for_s = {}, action = 'kill', target.role = '{}' }}",
+                     to_seconds(time), duration_s, role);
 }
 
 Duration compute_median_delay(const CheckResult& result) {
@@ -25,8 +35,7 @@ TEST(SignedPartsTest, PartsLowerTheDelayWithNoStall) {
 }
 
 TEST(SignedPartsTest, ViewersPlayThePartsOfASegmentThatIsNeverCompletedAndThenTheNextVersion) {
-  const CheckResult result =
-      simulate_ladder(4, "{ at_s = 41.4, for_s = 2, action = 'kill', target.role = 'publisher' }");
+  const CheckResult result = simulate_ladder(4, format_power_loss("publisher", 2));
   EXPECT_TRUE(result.has_passed());
   ASSERT_FALSE(result.sessions.empty());
   for (const Session& session : result.sessions) {
@@ -38,15 +47,14 @@ TEST(SignedPartsTest, ViewersPlayThePartsOfASegmentThatIsNeverCompletedAndThenTh
     ASSERT_NE(successor, playbacks.end());
     const auto part_count =
         std::ranges::count(playbacks, std::prev(successor)->segment, &Playback::segment);
-    EXPECT_LT(part_count, 4);
+    EXPECT_EQ(part_count, 2);
     EXPECT_LT(std::prev(successor)->period.get_length(), 1s);
     EXPECT_EQ(playbacks.back().period.end, 70s);
   }
 }
 
 TEST(SignedPartsTest, ViewersResumeAfterAllPolesRestartWithinASegment) {
-  const CheckResult result =
-      simulate_ladder(4, "{ at_s = 41.4, for_s = 1, action = 'kill', target.role = 'relay' }");
+  const CheckResult result = simulate_ladder(4, format_power_loss("relay", 1));
   EXPECT_TRUE(result.has_passed());
   ASSERT_FALSE(result.sessions.empty());
   for (const Session& session : result.sessions) {
