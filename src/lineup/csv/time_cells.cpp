@@ -150,7 +150,7 @@ TimeCell parse_time_cell(std::string_view text) {
   static const std::regex kLeadingYear(R"(^\d{4})");
   const std::string cell = normalize_cell(text);
   if (cell == "noon" || cell == "midnight")
-    return {"", hours(cell == "noon" ? 12 : 24), std::nullopt, TimeNotation::am_or_pm};
+    return {"", hours(cell == "noon" ? 12 : 24), std::nullopt, TimeNotation::noon_or_midnight};
   std::smatch match;
   if (std::regex_match(cell, match, kSerial)) {
     const double day_fraction = std::stod("0." + match[2].str());
@@ -187,11 +187,12 @@ TimeCell parse_time_cell(std::string_view text) {
 void resolve_notation(TimeCell& cell, const std::set<TimeNotation>& notations) {
   const bool has_twenty_four_hours = notations.contains(TimeNotation::twenty_four_hour);
   const auto minute_count = cell.time / 1min;
-  if (cell.notation == TimeNotation::twelve_or_twenty_four_hour && !has_twenty_four_hours) {
-    throw_invalid_input(
-        "{}:{:02} may be before or after noon, and no other time shows a 24-hour clock; add am or "
-        "pm",
-        minute_count / 60, minute_count % 60);
+  if (cell.notation == TimeNotation::twelve_or_twenty_four_hour &&
+      (!has_twenty_four_hours || notations.contains(TimeNotation::am_or_pm))) {
+    throw_invalid_input("{}:{:02} may be before or after noon, and {}; add am or pm",
+                        minute_count / 60, minute_count % 60,
+                        has_twenty_four_hours ? "the other times use both a 12- and a 24-hour clock"
+                                              : "no other time shows a 24-hour clock");
   }
   if (cell.notation != TimeNotation::fraction_or_twenty_four_hour) return;
   const seconds fraction_time = to_time_of_day(static_cast<double>(minute_count) / 100);

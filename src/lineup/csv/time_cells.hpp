@@ -21,6 +21,7 @@ struct DateContext {
 
 enum class TimeNotation : std::uint8_t {
   am_or_pm,
+  noon_or_midnight,
   twenty_four_hour,
   day_fraction,
   /// `9:30`, which is also how a 12-hour clock shows 21:30.

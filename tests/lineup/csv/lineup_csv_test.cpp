@@ -56,6 +56,13 @@ TEST(LineupCsvTest, FindsItsColumnsInOtherLayouts) {
     EXPECT_EQ(describe_csv(text), kExpectedSet) << text;
 }
 
+TEST(LineupCsvTest, RefusesATimeWithNoAmOrPmIfTheFileHasBothClocks) {
+  EXPECT_THAT(describe_rows("Main;A;23 Jul;9:00;10:00\nMain;B;;11:00 pm;00:30"),
+              HasSubstr("line 2: 9:00 may be before or after noon"));
+  EXPECT_THAT(describe_rows("Main;A;23 Jul;9:30;11:00\nTent;B;;23:00;midnight"),
+              HasSubstr("Main|A|2027-07-23 08:30|90;"));
+}
+
 TEST(LineupCsvTest, ReadsATimeWithNoAmOrPmOnlyIfTheFileHasATwentyFourHourClock) {
   for (const char* cells : {"9:30;11:00", "9:30;11pm", "9.30 - 11.00;", "930;", "9:30;noon"}) {
     EXPECT_THAT(describe_rows(fmt::format("Main;A;23 Jul;{}", cells)),
