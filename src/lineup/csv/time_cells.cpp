@@ -186,7 +186,7 @@ TimeCell parse_time_cell(std::string_view text) {
 
 void resolve_notation(TimeCell& cell, const std::set<TimeNotation>& notations) {
   const bool has_twenty_four_hours = notations.contains(TimeNotation::twenty_four_hour);
-  const auto minute_count = cell.time / 1min;
+  const auto minute_count = cell.time / minutes(1);
   if (cell.notation == TimeNotation::twelve_or_twenty_four_hour &&
       (!has_twenty_four_hours || notations.contains(TimeNotation::am_or_pm))) {
     throw_invalid_input("{}:{:02} may be before or after noon, and {}; add am or pm",
