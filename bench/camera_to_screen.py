@@ -9,6 +9,7 @@ Run it on about four idle cores, after scripts/build. Each tap takes --watch sec
 import argparse
 import json
 import random
+import re
 import statistics
 import subprocess
 import sys
@@ -21,9 +22,10 @@ from typing import IO
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "tests/e2e"))
 
-from browser import open_page  # noqa: E402
-from gateway_site import FEED, GatewaySite  # noqa: E402
+from browser import Page, open_page  # noqa: E402
+from gateway_site import FEED, OPERATOR_TOKEN, GatewaySite, fetch_url  # noqa: E402
 from mesh import Site  # noqa: E402
+from programs import wait_until  # noqa: E402
 
 FRAME_RATE = 30
 BIT_COUNT = 20
@@ -34,6 +36,7 @@ CLOCK_FILTER = (
 # The WebAssembly decoder draws on a canvas, which has no callback for a presented frame.
 CLOCK_READER = f"""
 window.delays = [];
+window.positions = [];
 const context = new OffscreenCanvas({BIT_COUNT}, 1).getContext("2d", {{willReadFrequently: true}});
 context.imageSmoothingEnabled = false;
 setInterval(() => {{
@@ -45,6 +48,7 @@ setInterval(() => {{
   let clock = 0;
   for (let bit = 0; bit < {BIT_COUNT}; bit++) clock |= (data[4 * bit] > 128) << bit;
   delays.push(((Date.now() - clock) % 2 ** {BIT_COUNT}) / 1000);
+  if (picture.currentTime) positions.push([performance.now() / 1000, picture.currentTime]);
 }}, 200);
 """
 
@@ -77,12 +81,37 @@ def start_clock_camera(site: Site, festival: GatewaySite, arguments: argparse.Na
     threading.Thread(target=write_clock_frames, args=[sender.stdin], daemon=True).start()
 
 
-def measure_session(url: str, arguments: argparse.Namespace) -> dict[str, object]:
+def fetch_feed_delays(festival: GatewaySite) -> list[float]:
+    metrics = fetch_url(f"{festival.url}/metrics", OPERATOR_TOKEN).body.decode()
+    return list(map(float, re.findall(r"^ridgecast_feed_delay_seconds.* (\S+)$", metrics, re.M)))
+
+
+def measure_stages(festival: GatewaySite, page: Page, total: float) -> dict[str, float]:
+    """Divides the median delay `total` among the stages, in seconds. It needs a video element."""
+    headers = [entry for entry in page.get_channel_log() if "live_ms" in entry]
+    origin = statistics.median(header["time"] - header["live_ms"] for header in headers) / 1000
+    positions = page.evaluate_script("positions")
+    playout = statistics.median(now - origin - position for now, position in positions)
+    buffer = statistics.median(
+        header["number"] * 2 + origin + playout - header["time"] / 1000 for header in headers
+    )
+    wait_until(lambda: fetch_feed_delays(festival), "the publisher's report")
+    publisher = fetch_feed_delays(festival)[0]
+    stages = {
+        "sender_and_display": total - playout - publisher,
+        "publisher": publisher,
+        "capture_and_delivery": playout - buffer,
+        "buffer": buffer,
+    }
+    return {name: round(seconds, 2) for name, seconds in stages.items()}
+
+
+def measure_session(festival: GatewaySite, arguments: argparse.Namespace) -> dict[str, object]:
     with open_page(arguments.browser) as page:
         page.add_startup_script(CLOCK_READER)
         if arguments.wasm:
             page.add_startup_script("delete window.MediaSource")
-        page.load_url(url)
+        page.load_url(festival.url)
         page.wait_for_element(".stages .card")
         # The taps must fall on every phase of a segment.
         time.sleep(random.uniform(1, 3))
@@ -90,13 +119,15 @@ def measure_session(url: str, arguments: argparse.Namespace) -> dict[str, object
         time.sleep(arguments.watch)
         delays, recording = page.evaluate_script("delays"), page.get_recording()
         layer_counts = [entry["layers"] for entry in page.get_channel_log() if "layers" in entry]
+        median_delay = statistics.median(delays)
         return {
             "first_delay_s": delays[1],
-            "median_delay_s": round(statistics.median(delays), 3),
+            "median_delay_s": round(median_delay, 3),
             "last_delay_s": delays[-1],
             "tap_to_picture_ms": recording["startupMs"] and round(recording["startupMs"]),
             "stall_count": recording["stallCount"],
             "layers": "".join(map(str, layer_counts)),
+            "stages_s": None if arguments.wasm else measure_stages(festival, page, median_delay),
         }
 
 
@@ -114,7 +145,7 @@ def main() -> None:
         start_clock_camera(site, festival, arguments)
         festival.wait_for_segments(6)
         for _ in range(arguments.taps):
-            print(json.dumps(measure_session(festival.url, arguments)), flush=True)
+            print(json.dumps(measure_session(festival, arguments)), flush=True)
 
 
 if __name__ == "__main__":

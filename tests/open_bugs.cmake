@@ -20,6 +20,8 @@ set(open_bug_tests
     routing.SaturatedChannelTest.ManyDeadNeighborsAreDownAfterTheNeighborTimeout
     # The default access radio broadcasts faster than a provisioned one.
     scenario.DefaultRadiosTest.FieldProfileBroadcastsAtTheAccessRateThatProvisionSets
+    # A jam's onset outlasts the short buffers of the viewers behind it.
+    promises.JamCollapseTest.AJamOnASideBranchSparesAFullMainField
     # Enhancement layers freeze pages when a jam takes most of their cell.
     promises.JammedCellTest.SharpFallOfTheRateFreezesNoPage
     # The mesh's own frames can explain a jam's busy time.

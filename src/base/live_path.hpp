@@ -22,6 +22,8 @@ struct LivePath {
   bool has_long_bursts = false;
   /// Every hop offers each segment in this many parts. 1 means that viewers should use whole ones.
   std::uint8_t part_count = 1;
+  /// From the capture of the newest segment's last picture to its publication.
+  Duration source_delay{};
 
   Duration get_max_transit_time() const {
     return has_long_bursts ? kMaxBurstTransitTime : kMaxTransitTime;

@@ -335,6 +335,12 @@ bool Cell::has_departed(const Client& client) {
   return viewer != nullptr && viewer->station && stations_.has_departed(*viewer->station);
 }
 
+std::optional<TimePoint> Cell::find_association_time(const Client& client) const {
+  const Viewer* viewer = viewers_.find_viewer(client.id);
+  if (viewer == nullptr || !viewer->station) return std::nullopt;
+  return stations_.find_association_time(*viewer->station);
+}
+
 CellLoad Cell::get_load() {
   const ViewerTotals totals = viewers_.sum_viewers(environment_.now());
   const StationLedger::Arrivals arrivals = stations_.count_arrivals(environment_.now());

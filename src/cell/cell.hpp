@@ -85,6 +85,7 @@ class Cell {
   /// much browsers' slack has fallen short since the previous call, or a neighbour's interference.
   Duration take_lateness();
   bool has_departed(const Client& client);
+  std::optional<TimePoint> find_association_time(const Client& client) const;
 
   Face& get_face() { return face_; }
   CellLoad get_load();

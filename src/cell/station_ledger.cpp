@@ -122,6 +122,11 @@ bool StationLedger::has_associated_since(LinkAddress address, TimePoint time) co
   return found != stations_.end() && found->second.associated_at > time;
 }
 
+std::optional<TimePoint> StationLedger::find_association_time(LinkAddress address) const {
+  if (!has_associated_since(address, TimePoint::min())) return std::nullopt;
+  return stations_.at(compute_station_tag(address)).associated_at;
+}
+
 bool StationLedger::has_departed(LinkAddress address) const {
   const auto found = stations_.find(compute_station_tag(address));
   return found != stations_.end() && found->second.departed_at;

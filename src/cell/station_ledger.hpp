@@ -40,6 +40,7 @@ class StationLedger {
   double count_recent_roams(TimePoint now) const { return roams_.get_count(now); }
   bool has_associated_since(LinkAddress station, TimePoint time) const;
   bool has_departed(LinkAddress station) const;
+  std::optional<TimePoint> find_association_time(LinkAddress station) const;
   bool was_admitted_nearby(LinkAddress station, TimePoint now) const {
     return was_admitted_nearby(compute_station_tag(station), now);
   }

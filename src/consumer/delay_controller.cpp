@@ -2,11 +2,34 @@
 
 #include <algorithm>
 
+#include "base/live_path.hpp"
+
 namespace ridgecast {
 namespace {
 
 /// A peak falls by 1 s in about a minute.
 constexpr double kPeakDecayRate = 0.015;
+
+/// These apply to a feed that has not been measured.
+constexpr Duration kInitialPeakTransitTime = 400ms;
+constexpr Duration kInitialLayerTransitTime = 1100ms;
+/// The most samples that the average of the layers' transit time spans.
+constexpr int kLayerSampleCount = 8;
+constexpr double kLayerDeviationFactor = 3;
+/// The deviation after the first sample, relative to that sample.
+constexpr double kInitialDeviationShare = 0.2;
+
+/// A base layer may be this much later than usual, plus a multiple of its peak transit time: a path
+/// that has been late once is likely to be later still.
+constexpr Duration kMinOutageTime = 950ms;
+constexpr double kOutagePerTransitTime = 2;
+
+/// Each link is exposed to jams, and no measurement foretells a detour. From the first of these
+/// path lengths to the second, the least delay rises to the longest.
+constexpr double kShortPathLinkCount = 9;
+constexpr double kLongPathLinkCount = 11;
+/// A viewer with that delay may start this much below it.
+constexpr Duration kMaxExposedStartDeficit = 1s;
 
 /// The wait for a beacon, one transfer, and the time in which a page decodes it.
 constexpr Duration kMinReserve = 550ms;
@@ -37,6 +60,15 @@ Duration multiply_time(Duration time, double factor) {
   return std::chrono::round<Duration>(time * factor);
 }
 
+/// Returns how far the delay must go towards the longest, from 0 to 1, because an outage that only
+/// the longest covers is likely.
+double compute_exposure(const DeliveryConditions& conditions) {
+  if (conditions.roam_time >= kMaxRoamTime) return 1;
+  return std::clamp(
+      (conditions.link_count - kShortPathLinkCount) / (kLongPathLinkCount - kShortPathLinkCount),
+      0.0, 1.0);
+}
+
 }  // namespace
 
 void DecayingPeak::record_sample(Duration sample, TimePoint now) {
@@ -46,6 +78,27 @@ void DecayingPeak::record_sample(Duration sample, TimePoint now) {
 
 Duration DecayingPeak::get_peak(TimePoint now) const {
   return std::max(peak_ - multiply_time(now - recorded_at_, kPeakDecayRate), 0us);
+}
+
+TransitEstimator::TransitEstimator(TimePoint now) : layer_mean_(kInitialLayerTransitTime) {
+  base_peak_.record_sample(kInitialPeakTransitTime, now);
+}
+
+void TransitEstimator::record_base_transit_time(Duration elapsed, TimePoint now) {
+  base_peak_.record_sample(std::min(elapsed, LivePath::kMaxTransitTime), now);
+}
+
+void TransitEstimator::record_layer_transit_time(Duration elapsed) {
+  const Duration error = std::min(elapsed, LivePath::kMaxTransitTime) - layer_mean_;
+  layer_sample_count_ = std::min(layer_sample_count_ + 1, kLayerSampleCount);
+  layer_mean_ += error / layer_sample_count_;
+  layer_deviation_ += layer_sample_count_ == 1
+                          ? multiply_time(layer_mean_, kInitialDeviationShare)
+                          : (std::chrono::abs(error) - layer_deviation_) / kLayerSampleCount;
+}
+
+Duration TransitEstimator::estimate_layer_transit_time() const {
+  return layer_mean_ + multiply_time(layer_deviation_, kLayerDeviationFactor);
 }
 
 void DelayController::record_transfer(Duration elapsed, TimePoint now) {
@@ -67,8 +120,10 @@ PlayoutTarget DelayController::compute_target(const DeliveryConditions& conditio
                                               TimePoint now) const {
   const double excess_load = std::max(conditions.load - kIdleLoad, 0.0);
   const Duration queue_time = multiply_time(kReservePerLoad, excess_load);
-  const unsigned part_count =
-      fixed_delay_ || conditions.load > kMaxPartLoad ? 1 : conditions.max_part_count;
+  const double exposure = compute_exposure(conditions);
+  const unsigned part_count = fixed_delay_ || conditions.load > kMaxPartLoad || exposure == 1
+                                  ? 1
+                                  : conditions.max_part_count;
   const Duration burst_time =
       std::clamp(conditions.burst_time / part_count - queue_time, 0us, kMaxBurstTime);
   const Duration mesh_time =
@@ -80,26 +135,37 @@ PlayoutTarget DelayController::compute_target(const DeliveryConditions& conditio
   const Duration busy_time = conditions.transit_time + kPeakMargin + kMinReserve +
                              multiply_time(kDelayPerLoad, excess_load);
   const Duration capture_time = kSegmentDuration / part_count;
-  const Duration roam_reserve = conditions.has_fallback ? 0s : conditions.roam_time - kMinRoamTime;
+  const Duration roam_reserve =
+      conditions.has_fallback ? 0s : std::max(conditions.roam_time - kMinRoamTime, 0us);
+  const Duration outage_time =
+      std::max(conditions.transit_time + conditions.roam_time,
+               kMinOutageTime + multiply_time(conditions.peak_transit_time, kOutagePerTransitTime));
   const Duration path_delay =
-      capture_time + std::max(std::max(mesh_time + last_hop_time, busy_time) + roam_reserve,
-                              conditions.transit_time + conditions.roam_time);
+      capture_time +
+      std::max(std::max(mesh_time + last_hop_time, busy_time) + roam_reserve, outage_time);
+  const Duration exposure_delay =
+      exposure > 0 ? path_delay + multiply_time(PlayoutTarget::kMaxDelay - path_delay, exposure)
+                   : 0s;
   const Duration delay = fixed_delay_.value_or(
-      std::min(std::max(path_delay, interrupted_delay_.get_peak(now)), PlayoutTarget::kMaxDelay));
+      std::min(std::max({path_delay, exposure_delay, interrupted_delay_.get_peak(now)}),
+               PlayoutTarget::kMaxDelay));
 
   const Duration spare_time =
       std::min(delay, current_delay.value_or(delay)) - capture_time - mesh_time - burst_time;
   const Duration reserve = std::min(
       std::max(kMinReserve + queue_time + roam_reserve, multiply_time(spare_time, kSpareTimeShare)),
       PlayoutTarget::kMaxReserve);
-  const Duration start_delay = capture_time + conditions.transit_time +
-                               std::max(reserve, conditions.roam_time - kMaxStartDeficit);
+  const Duration start_delay =
+      capture_time + conditions.transit_time +
+      std::max(reserve, std::max(conditions.roam_time, kMinRoamTime) - kMaxStartDeficit);
   return {.delay = delay,
           .reserve = reserve,
           .burst_time = burst_time,
           .start_wait = std::max(kMinFirstPlayTime, reserve * 3 / 4),
-          .min_delay = fixed_delay_.value_or(std::min(delay, start_delay)),
-          .part_count = part_count};
+          .min_delay = fixed_delay_.value_or(
+              std::min(delay, std::max(start_delay, exposure_delay - kMaxExposedStartDeficit))),
+          .part_count = part_count,
+          .roam_time = conditions.roam_time};
 }
 
 }  // namespace ridgecast

@@ -16,17 +16,42 @@ class DecayingPeak {
   TimePoint recorded_at_;
 };
 
+/// How late one feed's segments have reached one node, from their publication.
+class TransitEstimator {
+ public:
+  explicit TransitEstimator(TimePoint now);
+
+  void record_base_transit_time(Duration elapsed, TimePoint now);
+  /// All the fetched layers of one segment have arrived.
+  void record_layer_transit_time(Duration elapsed);
+  /// Returns the base layer's longest time in the last minutes.
+  Duration get_peak_transit_time(TimePoint now) const { return base_peak_.get_peak(now); }
+  /// Returns a time that the layers of few segments exceed.
+  Duration estimate_layer_transit_time() const;
+
+ private:
+  DecayingPeak base_peak_;
+  /// The moving average of the layers' times, and their mean deviation.
+  Duration layer_mean_;
+  Duration layer_deviation_{};
+  int layer_sample_count_ = 0;
+};
+
 /// What a node has measured of the way from the camera to one viewer.
 struct DeliveryConditions {
   /// From a segment's publication until this node has its base layer.
   Duration transit_time{};
-  /// The same for all the layers that the node fetches.
+  /// See TransitEstimator::get_peak_transit_time().
+  Duration peak_transit_time{};
+  /// The transit time of all the layers that the node fetches.
   Duration layer_transit_time{};
+  /// About how many links lie between the camera and this node.
+  double link_count = 1;
   /// How long the access radio takes to send one segment to all the viewers of the feed.
   Duration burst_time{};
   /// The share of the access radio's capacity that base layers take, or soon may.
   double load = 0;
-  /// The buffer that a change of pole takes.
+  /// The buffer that a change of pole takes, or 0 for a viewer that is not on an access radio.
   Duration roam_time = kMinRoamTime;
   /// The viewer gets each base layer ahead, so it keeps that buffer while it waits for other
   /// layers.

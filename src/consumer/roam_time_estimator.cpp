@@ -6,42 +6,30 @@ namespace ridgecast {
 namespace {
 
 constexpr std::size_t kMaxSampleCount = 32;
-/// The estimate is exceeded by one in this many samples, and by at least one.
-constexpr std::size_t kQuantileDivisor = 16;
-constexpr Duration kSampleLifetime = 5min;
-/// A longer outage is a restart or a gap in the coverage, which no buffer would cover.
-constexpr Duration kMaxOutageTime = 3s;
-/// A page's last attempt to connect, the fetch at the new pole, and one transfer.
-constexpr Duration kReconnectionTime = 900ms;
-constexpr Duration kMaxRoamTime = 3s;
+/// With fewer samples the estimate stays, since a phone that leaves just before its next segment
+/// has a long gap on any site.
+constexpr std::size_t kMinSampleCount = 4;
+/// One in this many gaps is below the retune time, and at least one.
+constexpr std::size_t kQuantileDivisor = 8;
+/// A longer gap is a restart or a hole in the coverage, which no buffer would cover.
+constexpr Duration kMaxGap = 5s;
+/// Missed beacons, or else the page's ping, its reconnection and one transfer.
+constexpr Duration kReconnectionTime = 1s;
 
 }  // namespace
 
-Duration compute_roam_time(Duration outage_time) {
-  // A page measures only the part of an outage that follows its first ping.
-  return std::clamp(outage_time * 3 / 2 + kReconnectionTime, kMinRoamTime, kMaxRoamTime);
-}
-
-void RoamTimeEstimator::record_arrival(std::uint64_t client_key, Duration outage_time,
-                                       TimePoint now) {
-  if (outage_time > kMaxOutageTime) return;
-  std::erase_if(samples_, [&](const Sample& sample) {
-    return sample.client_key == client_key || now >= sample.recorded_at + kSampleLifetime;
-  });
+void RoamTimeEstimator::record_arrival(std::uint64_t client_key, Duration gap) {
+  if (gap < 0s || gap > kMaxGap) return;
+  std::erase_if(samples_, [&](const Sample& sample) { return sample.client_key == client_key; });
   if (samples_.size() == kMaxSampleCount) samples_.erase(samples_.begin());
-  samples_.push_back({client_key, outage_time, now});
+  samples_.push_back({client_key, gap});
+  if (samples_.size() < kMinSampleCount) return;
 
   std::vector<Sample> sorted_samples = samples_;
-  std::ranges::sort(sorted_samples, std::greater(), &Sample::outage_time);
+  std::ranges::sort(sorted_samples, {}, &Sample::gap);
   const std::size_t index = std::max<std::size_t>(samples_.size() / kQuantileDivisor, 1);
-  expiry_ = {};
-  if (index >= samples_.size()) return;
-  roam_time_ = compute_roam_time(sorted_samples[index].outage_time);
-  expiry_ = now + kSampleLifetime;
-}
-
-Duration RoamTimeEstimator::get_roam_time(TimePoint now) const {
-  return now < expiry_ ? roam_time_ : kMinRoamTime;
+  roam_time_ =
+      std::clamp(sorted_samples[index].gap + kReconnectionTime, kMinRoamTime, kMaxRoamTime);
 }
 
 }  // namespace ridgecast

@@ -29,8 +29,8 @@ struct ConsumerTuning {
   Duration backlog_timeout = 6s;
 
   /// Within these distances of its target delay, a viewer plays in real time.
-  Duration max_delay_deficit = 100ms;
-  Duration max_delay_excess = 200ms;
+  Duration max_delay_deficit = 80ms;
+  Duration max_delay_excess = 120ms;
 
   // Fetches and playout.
 

@@ -42,6 +42,8 @@ struct PlayoutTarget {
   Duration max_delay = 8s;
   /// The number of parts in which the viewer gets each segment, or 1 for whole segments.
   unsigned part_count = 1;
+  /// The buffer that a change of pole takes, if that has been estimated.
+  Duration roam_time{};
 
   /// Returns how long the camera captures before it publishes what the viewer is sent at once.
   constexpr Duration get_part_duration() const { return kSegmentDuration / part_count; }
@@ -72,7 +74,9 @@ struct PlayoutTarget {
   /// A segment that is due later than this, beyond the margin, needs no airtime yet.
   constexpr Duration get_urgency_horizon() const { return scale_time(3s); }
   /// The buffer, just after a segment, that covers a phone's retune and its page's silence timeout.
-  constexpr Duration get_min_move_buffer() const { return kSegmentDuration + scale_time(1400ms); }
+  constexpr Duration get_min_move_buffer() const {
+    return std::max(kSegmentDuration + scale_time(1400ms), roam_time + 500ms);
+  }
 };
 
 /// A node sees its own roams, so it needs less delay than a page. Its `max_delay` leaves room for

@@ -81,6 +81,9 @@ class SegmentTransport {
   virtual void insert_segment(const StreamPtr& stream, const Segment& segment) = 0;
   /// This node's camera is about to deliver the segments up to `last_segment` at once.
   virtual void record_camera_backlog(const StreamPtr& /*stream*/, SegmentNumber /*last_segment*/) {}
+  /// This node's camera captured the last picture of the segment that it inserts next at
+  /// `captured_at`.
+  virtual void record_capture_time(const StreamPtr& /*stream*/, TimePoint /*captured_at*/) {}
   /// A request waits at its stream's origin only for a segment that `count_segments` has yet to
   /// count.
   virtual void set_segment_counter(const SegmentCounter& /*count_segments*/) {}

@@ -102,6 +102,9 @@ class Forwarder final : public SegmentTransport {
     if (cached.is_live() && cached.uploaded_layer_count == 0) {
       StreamState& state = streams_.acquire_state(stream, now);
       cached.published_at = state.record_own_segment(key.segment, now);
+      // The publication time of a backlog is dated back, and so includes that part of the delay.
+      if (const auto captured_at = std::exchange(state.captured_at, std::nullopt))
+        state.path.source_delay = std::max(*cached.published_at - *captured_at, 0us);
       is_backlog = state.is_backlog_pending(now);
       node_.router.mark_stream_carried(stream->id, stream->origin);
     }
@@ -119,6 +122,10 @@ class Forwarder final : public SegmentTransport {
   void record_camera_backlog(const StreamPtr& stream, SegmentNumber last_segment) override {
     const TimePoint now = environment_.now();
     streams_.acquire_state(stream, now).backlog = {last_segment, now};
+  }
+
+  void record_capture_time(const StreamPtr& stream, TimePoint captured_at) override {
+    streams_.acquire_state(stream, environment_.now()).captured_at = captured_at;
   }
 
   void set_segment_counter(const SegmentCounter& count_segments) override {

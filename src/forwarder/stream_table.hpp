@@ -80,6 +80,8 @@ struct StreamState {
   Backlog backlog{};
   /// When this node's camera last delivered a part.
   TimePoint last_own_part_at = TimePoint::min();
+  /// See SegmentTransport::record_capture_time().
+  std::optional<TimePoint> captured_at;
   /// The highest segment that a pending entry has found.
   SegmentNumber highest_found_segment = 0;
   /// See SpeculationGate.

@@ -1,6 +1,7 @@
 #include "link/messages.hpp"
 
 #include <boost/container/static_vector.hpp>
+#include <cmath>
 
 #include "link/magnitude.hpp"
 
@@ -25,6 +26,19 @@ constexpr std::uint8_t kAfterSymbolsFlag = 2;
 constexpr std::uint8_t kTwoPartsFlag = 4;
 constexpr std::uint8_t kFourPartsFlag = 8;
 constexpr Duration kUnknownAge = 65535ms;
+
+/// The upper four bits of a manifest's flags hold the square root of LivePath::source_delay, in
+/// this unit, so that short delays are exact and the longest is 56 s.
+constexpr Duration kSourceDelayUnit = 250ms;
+
+int encode_source_delay(Duration delay) {
+  const double root = std::sqrt(to_seconds(delay) / to_seconds(kSourceDelayUnit));
+  return static_cast<int>(std::min(std::round(root), 15.0)) << 4;
+}
+
+Duration decode_source_delay(std::uint8_t flags) {
+  return (flags >> 4) * (flags >> 4) * kSourceDelayUnit;
+}
 
 using HeaderBytes = boost::container::static_vector<std::uint8_t, kMaxHeaderSize>;
 
@@ -96,7 +110,8 @@ Frame build_manifest_frame(const ManifestHeader& header, Buffer manifest) {
   write_milliseconds(writer, header.age.value_or(kUnknownAge));
   write_milliseconds(writer, header.path.transit_time);
   writer.write_integer(header.path.first_segment);
-  writer.write_integer<std::uint8_t>((header.path.has_long_bursts ? kLongBurstsFlag : 0) |
+  writer.write_integer<std::uint8_t>(encode_source_delay(header.path.source_delay) |
+                                     (header.path.has_long_bursts ? kLongBurstsFlag : 0) |
                                      (header.is_after_symbols ? kAfterSymbolsFlag : 0) |
                                      (header.path.part_count == 2 ? kTwoPartsFlag : 0) |
                                      (header.path.part_count == 4 ? kFourPartsFlag : 0));
@@ -109,6 +124,7 @@ std::optional<ManifestHeader> decode_manifest_header(ByteSpan body) {
                         read_milliseconds(reader),
                         {read_milliseconds(reader), reader.read_integer<SegmentNumber>()}};
   const auto flags = reader.read_integer<std::uint8_t>();
+  header.path.source_delay = decode_source_delay(flags);
   header.path.has_long_bursts = (flags & kLongBurstsFlag) != 0;
   header.path.part_count = (flags & kFourPartsFlag) != 0 ? 4 : (flags & kTwoPartsFlag) != 0 ? 2 : 1;
   header.is_after_symbols = (flags & kAfterSymbolsFlag) != 0;

@@ -93,9 +93,9 @@ void PlayerPolicy::on_connection_opened(Milliseconds now) {
   is_open_ = is_subscription_due_ = true;
   is_opening_ = false;
   meter_.on_connection_opened();
-  const Milliseconds outage_time = outage_time_;
+  const Milliseconds silence_time = is_waiting_for_video() && heard_at_ > 0 ? now - heard_at_ : 0;
   on_message(now);
-  outage_time_ = outage_time;
+  silence_time_ = silence_time;
 }
 
 void PlayerPolicy::on_connection_closed() { is_open_ = false; }
@@ -107,7 +107,7 @@ void PlayerPolicy::on_probe_answered() {
 
 void PlayerPolicy::on_message(Milliseconds now) {
   attempt_count_ = 0;
-  outage_time_ = 0;
+  silence_time_ = 0;
   meter_.on_message();
   heard_at_ = now;
   unanswered_since_ = kNever;
@@ -225,8 +225,6 @@ Action PlayerPolicy::poll_connection(Milliseconds now) {
   }
   if (!is_due(now, next_attempt_at_)) return Action::none;
   unanswered_since_ = get_min(unanswered_since_, now);
-  outage_time_ = get_max(attempted_at_ - unanswered_since_, 0);
-  attempted_at_ = now;
   // The attempts thin out as an outage goes on.
   next_attempt_at_ =
       now + clamp((now - unanswered_since_) / 4, get_reply_timeout(now), kMaxSilence);
@@ -261,7 +259,7 @@ PlayerStatus PlayerPolicy::get_status(Milliseconds now) const {
           next_segment_,
           get_buffered_time(now),
           is_waiting ? now - changed_at_ : 0,
-          outage_time_,
+          silence_time_,
           next_quarter_};
 }
 

@@ -37,9 +37,8 @@ struct PlayerStatus {
   Milliseconds buffered_time = 0;
   /// How long it has been starting or stalled.
   Milliseconds waited_time = 0;
-  /// From its first unanswered message to its last failed attempt, if it has just reconnected. It
-  /// is a lower bound of the time for which the phone had no pole.
-  Milliseconds outage_time = 0;
+  /// How long it had heard no pole, if it has just reconnected while it needed video.
+  Milliseconds silence_time = 0;
   /// How many quarters of `next_segment` it has.
   int next_quarter = 0;
 };
@@ -195,9 +194,8 @@ class PlayerPolicy {
   Milliseconds sent_at_ = 0;
   /// When the oldest unanswered message or attempt to connect was made.
   Milliseconds unanswered_since_ = kNever;
-  Milliseconds attempted_at_ = 0;
   Milliseconds next_attempt_at_ = 0;
-  Milliseconds outage_time_ = 0;
+  Milliseconds silence_time_ = 0;
   /// The connections attempted since the pole was last heard.
   int attempt_count_ = 0;
   /// The last attempt has ended with an error, as opposed to silence.

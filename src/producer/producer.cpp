@@ -169,6 +169,11 @@ class NodeProducer final : public Producer {
       }
       select_version();
       is_version_selected_ = false;
+      if (delay && writer_->is_open_feed()) {
+        const CustodyContext& context = (*producer_.lock())->context_;
+        context.transport.record_capture_time(writer_->get_stream(),
+                                              context.environment.now() - delay->duration);
+      }
       return writer_->append_segment(std::move(payloads), backlog_count);
     }
 

@@ -59,6 +59,37 @@ TEST(DelayControllerTest, AViewerBelowItsTargetStillHasTimeForEnhancementLayers)
       3600ms);
 }
 
+TEST(DelayControllerTest, ALongPathOrSlowRoamsGiveTheLongestDelayNearlyFromTheStart) {
+  for (const DeliveryConditions& conditions :
+       {DeliveryConditions{.link_count = 12}, {.roam_time = kMaxRoamTime}}) {
+    const PlayoutTarget target = DelayController().compute_target(conditions, std::nullopt, {});
+    EXPECT_EQ(target.delay, PlayoutTarget::kMaxDelay);
+    EXPECT_EQ(target.min_delay, 5900ms);
+  }
+  EXPECT_EQ(compute_delay({.link_count = 9}), compute_delay({}));
+}
+
+TEST(DelayControllerTest, AViewerOffTheRadioGetsAShorterDelayOnlyWhileItsFeedIsSteady) {
+  TransitEstimator transit(TimePoint{});
+  const auto compute_delay_at = [&](TimePoint now) {
+    return compute_delay(
+        {.peak_transit_time = transit.get_peak_transit_time(now), .roam_time = 0s});
+  };
+  EXPECT_EQ(compute_delay_at(TimePoint{}), 3750ms);
+  EXPECT_EQ(compute_delay_at(TimePoint{30s}), 2950ms);
+  transit.record_base_transit_time(1s, TimePoint{30s});
+  EXPECT_EQ(compute_delay_at(TimePoint{30s}), 4950ms);
+  EXPECT_GT(compute_delay_at(TimePoint{60s}), 4s);
+}
+
+TEST(TransitEstimatorTest, AFastPathIsNotOverestimatedBecauseOfTheInitialValue) {
+  TransitEstimator transit(TimePoint{});
+  for (int index = 0; index < 20; ++index) {
+    transit.record_layer_transit_time(100ms);
+    EXPECT_LT(transit.estimate_layer_transit_time(), 200ms);
+  }
+}
+
 TEST(DelayControllerTest, ASlowRoamExtendsTheReserveOnlyWithoutAFallback) {
   DeliveryConditions conditions = kIdleConditions;
   conditions.roam_time = 2500ms;
@@ -67,24 +98,24 @@ TEST(DelayControllerTest, ASlowRoamExtendsTheReserveOnlyWithoutAFallback) {
   EXPECT_EQ(DelayController().compute_target(conditions, 4s, {}).reserve, 550ms);
 }
 
-TEST(RoamTimeEstimatorTest, OnePhoneCannotRaiseTheEstimate) {
+TEST(RoamTimeEstimatorTest, FollowsTheShortestGapsOfTheRecentPhones) {
   RoamTimeEstimator estimator;
-  for (int index = 0; index < 100; ++index) estimator.record_arrival(1, 2s, TimePoint{});
-  EXPECT_EQ(estimator.get_roam_time(TimePoint{}), kMinRoamTime);
-  estimator.record_arrival(2, 400ms, TimePoint{});
-  for (int index = 0; index < 100; ++index) estimator.record_arrival(1, 2s, TimePoint{});
-  EXPECT_EQ(estimator.get_roam_time(TimePoint{}), kMinRoamTime);
+  for (int client = 0; client < 32; ++client)
+    estimator.record_arrival(client, 300ms + client * 50ms);
+  EXPECT_EQ(estimator.get_roam_time(), kMinRoamTime);
+  for (int client = 0; client < 32; ++client) estimator.record_arrival(client, 30s);
+  EXPECT_EQ(estimator.get_roam_time(), kMinRoamTime);
+  for (int client = 32; client < 64; ++client) estimator.record_arrival(client, 2200ms);
+  EXPECT_EQ(estimator.get_roam_time(), kMaxRoamTime);
 }
 
-TEST(RoamTimeEstimatorTest, FollowsAHighQuantileOfTheRecentOutages) {
-  RoamTimeEstimator estimator;
-  for (const int client : {1, 2}) estimator.record_arrival(client, 30s, TimePoint{});
-  EXPECT_EQ(estimator.get_roam_time(TimePoint{}), kMinRoamTime);
-  for (const int client : {1, 2}) estimator.record_arrival(client, 1200ms, TimePoint{});
-  EXPECT_EQ(estimator.get_roam_time(TimePoint{}), 2700ms);
-  EXPECT_EQ(estimator.get_roam_time(TimePoint{1h}), kMinRoamTime);
-  for (int client = 3; client <= 32; ++client) estimator.record_arrival(client, 0s, TimePoint{});
-  EXPECT_EQ(estimator.get_roam_time(TimePoint{}), kMinRoamTime);
+TEST(RoamTimeEstimatorTest, OnePhoneCannotMoveTheEstimate) {
+  for (const auto& [usual_gap, false_gap] : {std::pair(500ms, 4000ms), std::pair(2000ms, 1ms)}) {
+    RoamTimeEstimator estimator;
+    for (int client = 1; client <= 5; ++client) estimator.record_arrival(client, usual_gap);
+    for (int index = 0; index < 100; ++index) estimator.record_arrival(0, false_gap);
+    EXPECT_EQ(estimator.get_roam_time(), std::min<Duration>(usual_gap + 1s, kMaxRoamTime));
+  }
 }
 
 }  // namespace

@@ -84,16 +84,15 @@ TEST_F(PlayerPolicyTest, ARefusedPagePingsAsOftenAsAnIdleOne) {
                                            TimedAction(8000, Action::send_status)));
 }
 
-TEST_F(PlayerPolicyTest, ReportsAnOutageUpToItsLastFailedAttemptUntilThePoleAnswers) {
+TEST_F(PlayerPolicyTest, ReportsTheSilenceBeforeAReconnectionUntilThePoleAnswers) {
+  now = 1000;
   start_playing(1);
-  const std::vector<TimedAction> actions = run_until(3000);
-  const auto ping = std::ranges::find(actions, Action::send_status, &TimedAction::second);
-  const TimedAction failed_attempt = actions.at(actions.size() - 2);
-  ASSERT_EQ(failed_attempt.second, Action::open_connection);
+  EXPECT_EQ(policy.get_status(now).silence_time, 0);
+  run_until(4000);
   policy.on_connection_opened(now);
-  EXPECT_EQ(policy.get_status(now).outage_time, failed_attempt.first - ping->first);
+  EXPECT_EQ(policy.get_status(now).silence_time, 3000);
   policy.on_message(now);
-  EXPECT_EQ(policy.get_status(now).outage_time, 0);
+  EXPECT_EQ(policy.get_status(now).silence_time, 0);
 }
 
 TEST_F(PlayerPolicyTest, PlaysAFallbackJustBeforeItsBufferRunsOut) {

@@ -43,8 +43,17 @@ Scenario load_side_branch_scenario() {
   return scenario;
 }
 
-// The jam's onset outlasts the buffers of some viewers behind it, who are 4% of all.
+// Some other seeds miss this bound; see docs/known-bugs.md.
 TEST(JamCollapseTest, AJamOnASideBranchSparesAFullMainField) {
+  Scenario scenario = load_side_branch_scenario();
+  for (int index = 0; index < 6; ++index, ++scenario.settings.seed) {
+    const CheckResult result = simulate_and_check(build_test_plan(scenario));
+    ASSERT_GT(result.summary.at("good_session_ratio").to_number<double>(), 0.99) << index;
+  }
+}
+
+// The jam's onset outlasts the buffers of some viewers behind it, who are 4% of all.
+TEST(JamCollapseTest, AJamOnASideBranchSparesTheViewersThatAreNotBehindIt) {
   constexpr double kMainFieldMinY = -150;
   Scenario scenario = load_side_branch_scenario();
   double session_count = 0;

@@ -11,7 +11,7 @@ class Camera {
       : Camera(mesh, mesh.start_publication(node, "/site/video", StreamKind::live)) {}
   Camera(TestMesh& mesh, std::unique_ptr<Publication> publication)
       : publication_(std::move(publication)), timer_(mesh.scheduler, [this] {
-          publication_->append_segment(make_payloads(1));
+          publication_->append_segment(make_payloads(1), false, 0, delay_);
           ++segment_count_;
           timer_.start_after(kSegmentDuration);
         }) {
@@ -20,6 +20,9 @@ class Camera {
 
   StreamPtr get_stream() const { return publication_->get_status().stream; }
   SegmentNumber get_segment_count() const { return segment_count_; }
+
+  /// Reports `delay` with each later segment.
+  void set_delay(FeedDelay delay) { delay_ = delay; }
 
   /// Ends the feed, and returns the number of its last segment.
   SegmentNumber finish_feed() {
@@ -31,6 +34,7 @@ class Camera {
  private:
   std::unique_ptr<Publication> publication_;
   SegmentNumber segment_count_ = 0;
+  std::optional<FeedDelay> delay_;
   Timer timer_;
 };
 

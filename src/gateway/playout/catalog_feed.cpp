@@ -4,6 +4,7 @@
 
 #include <boost/crc.hpp>
 
+#include "content/feed_delay.hpp"
 #include "control/json.hpp"
 #include "gateway/playout/tuning.hpp"
 
@@ -25,9 +26,11 @@ Json summarize_page(const CatalogPage& page) {
 }  // namespace
 
 CatalogFeed::CatalogFeed(Scheduler& scheduler, Directory& directory,
+                         const SegmentTransport& transport,
                          std::function<bool(NodeId)> is_reachable, std::function<void()> on_change)
     : scheduler_(scheduler),
       directory_(directory),
+      transport_(transport),
       is_reachable_(std::move(is_reachable)),
       on_change_(std::move(on_change)) {}
 
@@ -65,6 +68,8 @@ Json CatalogFeed::check_stages() {
             : previous_times.try_emplace(stream.id, TimePoint::min()).first->second;
     if (reachable_at < now - kTuning.silent_feed_timeout)
       summary["streams"][index]["is_silent"] = true;
+    if (FeedDelay{transport_.get_live_path(stream.id).source_delay}.is_late())
+      summary["streams"][index]["is_late"] = true;
   }
   return summary;
 }

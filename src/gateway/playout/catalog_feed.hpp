@@ -3,6 +3,7 @@
 #include <map>
 #include <nlohmann/json_fwd.hpp>
 
+#include "content/segment_transport.hpp"
 #include "directory/directory.hpp"
 
 namespace ridgecast::gateway {
@@ -22,8 +23,8 @@ class CatalogFeed {
 
   /// `on_change` runs when get_catalog() has another result. A running feed is marked as silent
   /// once `is_reachable` has been false for its origin for some seconds.
-  CatalogFeed(Scheduler& scheduler, Directory& directory, std::function<bool(NodeId)> is_reachable,
-              std::function<void()> on_change);
+  CatalogFeed(Scheduler& scheduler, Directory& directory, const SegmentTransport& transport,
+              std::function<bool(NodeId)> is_reachable, std::function<void()> on_change);
 
   /// Returns the latest catalogue, which is empty at first, and has it checked for changes.
   const Catalog& get_catalog();
@@ -36,6 +37,7 @@ class CatalogFeed {
 
   Scheduler& scheduler_;
   Directory& directory_;
+  const SegmentTransport& transport_;
   std::function<bool(NodeId)> is_reachable_;
   std::function<void()> on_change_;
   Catalog catalog_;

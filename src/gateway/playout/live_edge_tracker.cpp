@@ -28,14 +28,12 @@ class LiveEdgeTracker::Waiter final : public Operation, public WaiterHook {
 
 struct LiveEdgeTracker::Feed {
   Feed(Scheduler& scheduler, std::function<void()> on_idle)
-      : idle_timer(scheduler, std::move(on_idle)) {}
+      : transit(scheduler.now()), idle_timer(scheduler, std::move(on_idle)) {}
 
   std::optional<SegmentNumber> edge;
   TimePoint fresh_until;
   TimePoint queried_at;
-  /// The moving average of the layers' transit time, and its mean deviation.
-  Duration layer_transit_time = kTuning.default_layer_transit_time;
-  Duration layer_transit_deviation{};
+  TransitEstimator transit;
   OperationHandle query;
   WaiterList<Waiter> waiters;
   Timer idle_timer;
@@ -78,19 +76,14 @@ void LiveEdgeTracker::record_arrival(SegmentKey key, std::optional<TimePoint> pu
 }
 
 void LiveEdgeTracker::record_layer_transit_time(StreamId stream, Duration elapsed) {
-  Feed* const found = acquire_feed(stream);
-  if (found == nullptr) return;
-  Feed& feed = *found;
-  const Duration error = std::min(elapsed, LivePath::kMaxTransitTime) - feed.layer_transit_time;
-  feed.layer_transit_time += error / 8;
-  feed.layer_transit_deviation += (std::chrono::abs(error) - feed.layer_transit_deviation) / 8;
+  if (Feed* const feed = acquire_feed(stream)) feed->transit.record_layer_transit_time(elapsed);
 }
 
-Duration LiveEdgeTracker::estimate_layer_transit_time(StreamId stream) const {
+TransitEstimator LiveEdgeTracker::update_transit(StreamId stream, Duration base_transit_time) {
   const auto found = feeds_.find(stream);
-  if (found == feeds_.end()) return kTuning.default_layer_transit_time;
-  return found->second->layer_transit_time +
-         kTuning.layer_deviation_factor * found->second->layer_transit_deviation;
+  if (found == feeds_.end()) return TransitEstimator(environment_.now());
+  found->second->transit.record_base_transit_time(base_transit_time, environment_.now());
+  return found->second->transit;
 }
 
 Duration LiveEdgeTracker::estimate_live_position(const StreamPtr& stream, SegmentNumber segment,

@@ -2,6 +2,7 @@
 
 #include "base/environment.hpp"
 #include "consumer/consumer.hpp"
+#include "consumer/delay_controller.hpp"
 
 namespace ridgecast::gateway {
 
@@ -19,8 +20,8 @@ class LiveEdgeTracker {
   void record_arrival(SegmentKey key, std::optional<TimePoint> published_at);
   /// Reports that all the fetched layers of one segment arrived `elapsed` after its publication.
   void record_layer_transit_time(StreamId stream, Duration elapsed);
-  /// Returns a time that few such reports exceed.
-  Duration estimate_layer_transit_time(StreamId stream) const;
+  /// Records the path's present `base_transit_time`, and returns what is known of `stream`.
+  TransitEstimator update_transit(StreamId stream, Duration base_transit_time);
   /// Returns the stream time up to which the camera has captured by now, or zero unless `stream` is
   /// a running feed. `segment` exists. A player's live delay is the result minus its position.
   Duration estimate_live_position(const StreamPtr& stream, SegmentNumber segment,

@@ -105,7 +105,7 @@ PageMessage read_page_message(const Json& json) {
       static_cast<int>(read_number(json, "quarter", 0, 0, SegmentSlice::kQuarterCount - 1));
   status.buffered_time = static_cast<double>(read_number(json, "buffer_ms", 0, 0, kMaxReportedMs));
   status.waited_time = static_cast<double>(read_number(json, "waited_ms", 0, 0, kMaxReportedMs));
-  status.outage_time = static_cast<double>(read_number(json, "outage_ms", 0, 0, kMaxReportedMs));
+  status.silence_time = static_cast<double>(read_number(json, "silence_ms", 0, 0, kMaxReportedMs));
   if (json.contains("watch")) message.subscription = read_subscription(json["watch"]);
   if (json.contains("catalog")) message.catalog_tag = json["catalog"].get<std::string>();
   if (json.contains("session")) message.session = read_outcome(json["session"]);
@@ -136,7 +136,7 @@ std::string encode_page_message(const PageMessage& message) {
     if (status.next_quarter > 0) json["quarter"] = status.next_quarter;
     if (message.session) json["session"] = write_outcome(*message.session);
   }
-  if (status.outage_time > 0) json["outage_ms"] = std::lround(status.outage_time);
+  if (status.silence_time > 0) json["silence_ms"] = std::lround(status.silence_time);
   for (const auto& [name, outcome] : message.ended_sessions)
     json["ended"].push_back(Json::array({name, write_outcome(outcome)}));
   if (message.subscription) json["watch"] = write_subscription(*message.subscription);
@@ -176,14 +176,15 @@ std::string encode_pole_message(const SegmentMessage& message) {
                         message.has_manifest ? R"(,"has_manifest":true)" : "");
   return fmt::format(R"({{"type":"segment","request":{},"number":{},"layers":{},"size":{},)"
                      R"("live_ms":{},"is_jump":{},"hold_ms":{},"max_delay_ms":{},)"
-                     R"("offset_ms":{},"rate":{}{}{}{}{}}})",
+                     R"("offset_ms":{},"rate":{}{}{}{}{}{}}})",
                      message.request_id, message.number, message.layer_count, message.size,
                      message.live_position / 1ms, message.is_jump, message.hold_time / 1ms,
                      message.max_delay / 1ms, message.playback.start_offset / 1ms,
                      message.playback.rate, quarters,
                      message.is_radio_idle ? R"(,"is_radio_idle":true)" : "",
                      message.is_fallback ? R"(,"is_fallback":true)" : "",
-                     message.is_thinned ? R"(,"is_thinned":true)" : "");
+                     message.is_thinned ? R"(,"is_thinned":true)" : "",
+                     message.is_feed_late ? R"(,"is_late":true)" : "");
 }
 
 std::string encode_pole_message(const EndMessage& message) {

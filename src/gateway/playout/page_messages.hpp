@@ -109,6 +109,8 @@ struct SegmentMessage {
   bool is_fallback = false;
   /// This last slice ends with its segment's manifest, so the page may store the slices as a copy.
   bool has_manifest = false;
+  /// See FeedDelay::is_late().
+  bool is_feed_late = false;
 };
 
 /// The last segment has been sent.

@@ -79,11 +79,11 @@ void PageSession::on_text(std::string_view text) {
   if (needs_answer) asked_at_ = now;
   if (!client_) return;
   context.cell->record_page(*client_, /*is_waiting=*/!is_inactive);
-  const bool has_resumed = !was_watching && (state_ == player::ViewerState::playing ||
-                                             state_ == player::ViewerState::stalled);
-  if (has_resumed || message->status.outage_time > 0)
-    context.roam_times.record_arrival(static_cast<std::uint64_t>(client_->id),
-                                      from_milliseconds(message->status.outage_time), now);
+  if (const auto associated_at = context.cell->find_association_time(*client_);
+      associated_at && message->status.silence_time > 0)
+    context.roam_times.record_arrival(
+        static_cast<std::uint64_t>(client_->id),
+        *associated_at - (now - from_milliseconds(message->status.silence_time)));
   if (!was_watching && from_milliseconds(message->status.waited_time) > kSegmentDuration)
     context.cell->record_stalled_page(*client_);
   // A page that has just stopped watching is about to tap something else.
@@ -154,9 +154,11 @@ PageService::PageService(Node& node, PlayerService& players,
                node.get_cell(),
                std::bind_front(is_reachable, std::ref(node)),
                roam_times_,
+               [&node](NodeId origin) { return node.get_router().count_added_links(origin, {}); },
                fixed_live_delay},
       // The other pages get the change with their next message or timer, which spreads its airtime.
-      catalog_(context_.environment.scheduler, node.get_directory(), context_.is_reachable,
+      catalog_(context_.environment.scheduler, node.get_directory(), node.get_transport(),
+               context_.is_reachable,
                [this] {
                  for (PageSession& session : sessions_) {
                    if (session.catalog_tag_ == "" ||

@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "content/feed_delay.hpp"
 #include "content/naming.hpp"
 #include "gateway/playout/tuning.hpp"
 
@@ -39,8 +40,6 @@ SegmentPusher::SegmentPusher(const PageContext& context, PageLink& link,
 void SegmentPusher::update_status(const player::PlayerStatus& status) {
   state_ = status.state;
   reported_at_ = now();
-  own_roam_time_ =
-      std::max(own_roam_time_, compute_roam_time(from_milliseconds(status.outage_time)));
   has_stalled_ |= state_ == ViewerState::stalled;
   is_interrupted_ |= has_stalled_;
   cursor_.set_pause_time(state_ == ViewerState::paused ? std::optional(now()) : std::nullopt);
@@ -392,6 +391,7 @@ SegmentMessage SegmentPusher::create_header(SegmentSlice slice) const {
     header.hold_time = cursor_.compute_hold_time(get_live_feed(), now());
     header.playback = plan_playback();
     header.is_radio_idle = is_radio_idle();
+    header.is_feed_late = FeedDelay{get_live_feed().path.source_delay}.is_late();
     // On a backlogged radio, a discarded segment's replacement would make other pages late.
     if (estimate_queue_time() < get_target().get_deadline_margin())
       header.max_delay = compute_max_live_delay() - kTuning.max_origin_error;
@@ -425,7 +425,9 @@ void SegmentPusher::record_sent_segment(const SegmentMessage& header,
   requested_at_.reset();
   subscription_.received_layer_count = header.layer_count;
   sent_at_ = now();
-  if (is_following_live()) highest_delay_ = std::max(highest_delay_, compute_live_delay());
+  if (is_following_live())
+    highest_delay_ =
+        std::max(highest_delay_, compute_live_delay() + get_live_feed().path.source_delay);
   error_.reset();
 }
 

@@ -24,6 +24,8 @@ struct PageContext {
   cell::Cell* cell;
   std::function<bool(NodeId)> is_reachable;
   RoamTimeEstimator& roam_times;
+  /// Returns about how many links the route to a node has.
+  std::function<double(NodeId)> count_links;
   /// If it is set, every live page starts and stays at this delay, whatever it must fetch for that.
   std::optional<Duration> fixed_live_delay;
 };
@@ -53,7 +55,8 @@ class SegmentPusher {
   const StreamPtr& get_stream() const { return stream_; }
   /// Returns the nominal rate of the page's latest segment, or 0 if that had no picture.
   std::uint32_t get_video_kbps() const;
-  /// Returns the highest live delay of a segment that has been sent.
+  /// Returns the highest delay from capture to playback of a segment that has been sent, which
+  /// includes the feed's own.
   Duration get_highest_delay() const { return highest_delay_; }
 
  private:
@@ -154,8 +157,6 @@ class SegmentPusher {
   /// learn.
   bool is_interrupted_ = false;
   bool has_stalled_ = false;
-  /// What this page's own change of pole took.
-  Duration own_roam_time_{};
   TimePoint reported_at_;
   TimePoint sent_at_ = TimePoint::min();
   std::optional<ErrorCode> error_;

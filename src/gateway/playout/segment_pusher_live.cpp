@@ -20,10 +20,13 @@ void SegmentPusher::update_target() {
                                           now());
   const LivePath path = context_.transport.get_live_path(stream_->id);
   if (!is_fast_path(path)) return cursor_.set_target({});
+  const TransitEstimator transit =
+      context_.players.get_live_edges().update_transit(stream_->id, path.transit_time);
   cursor_.set_target(delay_controller_.compute_target(
       {.transit_time = path.transit_time,
-       .layer_transit_time =
-           context_.players.get_live_edges().estimate_layer_transit_time(stream_->id),
+       .peak_transit_time = transit.get_peak_transit_time(now()),
+       .layer_transit_time = transit.estimate_layer_transit_time(),
+       .link_count = context_.count_links(stream_->origin),
        .burst_time =
            client_ ? context_.players.estimate_burst_time({stream_->id, cursor_.get_next_segment()})
                    : 0s,
@@ -57,7 +60,7 @@ double SegmentPusher::get_load() const { return client_ ? context_.cell->get_loa
 bool SegmentPusher::is_radio_idle() const { return client_ && get_load() < kTuning.idle_load; }
 
 Duration SegmentPusher::get_roam_time() const {
-  return std::max(own_roam_time_, context_.roam_times.get_roam_time(now()));
+  return client_ ? context_.roam_times.get_roam_time() : 0s;
 }
 
 bool SegmentPusher::can_send_fallback() const {
@@ -110,9 +113,9 @@ SegmentNumber SegmentPusher::skip_uncached_segments(const LiveFeed& feed, Segmen
   // A page can hold a newer segment until it is old enough, but only for kMaxStartTime.
   const TimePoint max_capture_time =
       now() + from_milliseconds(player::kMaxStartTime) - cursor_.get_target().min_delay;
-  const bool is_delay_raised = context_.fixed_live_delay || get_roam_time() > kMinRoamTime;
   while (segment < edge && segment != predicted_segment_ &&
-         (!is_delay_raised || feed.get_capture_time(segment + 1) <= max_capture_time) &&
+         (cursor_.get_target().min_delay < kTuning.max_edge_start_delay ||
+          feed.get_capture_time(segment + 1) <= max_capture_time) &&
          context_.transport.get_cached_layer_count({stream_->id, segment}) == 0)
     ++segment;
   return segment;
@@ -150,8 +153,12 @@ void SegmentPusher::on_live_edge(const Result<SegmentNumber>& edge) {
     is_segment_withdrawn_ = edge.error().code == ErrorCode::withdrawn;
     report_error(is_segment_withdrawn_ ? ErrorCode::not_ready : edge.error().code);
     cursor_.set_skipping(false);
-    // A page that has a position goes on from it.
-    if (cursor_.has_position())
+    // A page that has a position goes on from it, unless it is frozen and the edge may soon be
+    // known: after an outage, all poles would fetch segments that their pages then skip.
+    const bool should_ask_again =
+        get_buffered_time() == 0s && subscription_.is_live && !is_segment_withdrawn_ &&
+        (context_.is_reachable(stream_->origin) || edge.error().code == ErrorCode::not_ready);
+    if (cursor_.has_position() && !should_ask_again)
       live_origin_ = now() - cursor_.get_next_segment() * kSegmentDuration;
     return;
   }

@@ -31,10 +31,8 @@ struct Tuning {
   /// ahead, `fallback_lead` before its buffer falls to what a change of pole takes.
   double fallback_load = 0.4;
   Duration fallback_lead = 100ms;
-  /// A feed's layers are expected this long after their publication until that has been measured,
-  /// and then this many mean deviations after their mean.
-  Duration default_layer_transit_time = 1100ms;
-  int layer_deviation_factor = 3;
+  /// A page whose least delay is below this starts at the live edge, if its pole has nothing older.
+  Duration max_edge_start_delay = 4600ms;
   /// How much later a further layer would arrive. A delay without it would prevent every upgrade.
   Duration next_layer_time = 250ms;
 

@@ -385,6 +385,39 @@ TEST_F(PageSessionTest, MarksAStageAsSilentWhileItsCameraIsUnreachable) {
   EXPECT_FALSE(is_silent_after(15));
 }
 
+TEST_F(PageSessionTest, ALateFeedIsMarkedAndItsSessionsAreNotGood) {
+  test::Camera camera(mesh, nodes[0]);
+  camera.set_delay({.duration = 500ms});
+  mesh.run_for(10s);
+  session.on_text(R"({"state":"playing","request":1,"segment":3,"buffer_ms":500,"catalog":"",
+    "session":[100,1000,0,1],"watch":{"name":"/site/video"}})");
+  const auto get_header = [&] {
+    return *std::find_if(link.messages.rbegin(), link.messages.rend(),
+                         [](const Json& message) { return message["type"] == "segment"; });
+  };
+  const auto is_listed_as_late = [&] {
+    return link.list_values("catalog", "stages").back()["streams"].at(0).contains("is_late");
+  };
+  const auto count_good_sessions = [&] {
+    return sum_stages(pole.get_audience().count_sessions()).good_count;
+  };
+  mesh.run_for(20s);
+  EXPECT_FALSE(get_header().contains("is_late"));
+  EXPECT_FALSE(is_listed_as_late());
+  EXPECT_EQ(count_good_sessions(), 1);
+
+  camera.set_delay({.duration = 19s});
+  mesh.run_for(20s);
+  EXPECT_TRUE(get_header().contains("is_late"));
+  EXPECT_TRUE(is_listed_as_late());
+  EXPECT_EQ(count_good_sessions(), 0);
+
+  camera.set_delay({.duration = 500ms});
+  mesh.run_for(20s);
+  EXPECT_FALSE(get_header().contains("is_late"));
+  EXPECT_FALSE(is_listed_as_late());
+}
+
 TEST_F(PageSessionTest, HoldsTheFirstSegmentOfANewFeedUntilTheNextCanFollowInTime) {
   const test::Camera camera(mesh, nodes[0]);
   start_watching();

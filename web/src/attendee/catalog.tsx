@@ -44,7 +44,8 @@ function StreamCard(props: StreamCardProps) {
           stream={stream}
           isEnabled={!selectedName && isReachable}
         />
-        {isOnAir(stream) && <span class="badge live">LIVE</span>}
+        {isOnAir(stream) && !stream.is_late && <span class="badge live">LIVE</span>}
+        {isOnAir(stream) && stream.is_late && <span class="badge">DELAYED</span>}
         {!isLive(stream) && (
           <span class="badge">{formatDuration(storedSeconds ?? stream.duration)}</span>
         )}

@@ -225,8 +225,10 @@ export class Channel {
     const catalog = this.#hasSentCatalogTag ? undefined : (this.catalog.value?.tag ?? "");
     this.#hasSentCatalogTag = true;
     const ended = this.reporter.takeEndedSessions(now);
-    const outageMs = Math.round(policy.getOutageTime()) || undefined;
-    this.#socket?.send(JSON.stringify({ state, ...playback, ended, catalog, outage_ms: outageMs }));
+    const silenceMs = Math.round(policy.getSilenceTime()) || undefined;
+    this.#socket?.send(
+      JSON.stringify({ state, ...playback, ended, catalog, silence_ms: silenceMs }),
+    );
   }
 }
 

@@ -71,6 +71,8 @@ export interface SegmentMessage {
   /** This last slice ends with the manifest, so the slices together are a copy of the segment. */
   has_manifest?: true;
   is_radio_idle?: true;
+  /** The feed is published 3 s or more after its capture. */
+  is_late?: true;
   /** The page keeps this base layer, and plays it only if the segment does not follow in time. */
   is_fallback?: true;
   /** The segment has every second picture of the base layer, and must not be stored. */

@@ -64,7 +64,7 @@ export interface PlayerPolicy {
   getNextQuarter(): number;
   getBufferedTime(now: number): number;
   getWaitedTime(now: number): number;
-  getOutageTime(): number;
+  getSilenceTime(): number;
   // See src/player/session_meter.hpp.
   getSessionNumber(): number;
   takeEndedNumber(): number;

@@ -59,7 +59,7 @@ EXPORT_FUNCTION(getNextSegment)() { return policy.get_status(0).next_segment; }
 EXPORT_FUNCTION(getNextQuarter)() { return policy.get_status(0).next_quarter; }
 EXPORT_FUNCTION(getBufferedTime)(Milliseconds now) { return policy.get_status(now).buffered_time; }
 EXPORT_FUNCTION(getWaitedTime)(Milliseconds now) { return policy.get_status(now).waited_time; }
-EXPORT_FUNCTION(getOutageTime)() { return policy.get_status(0).outage_time; }
+EXPORT_FUNCTION(getSilenceTime)() { return policy.get_status(0).silence_time; }
 EXPORT_FUNCTION(getSessionNumber)() { return policy.get_meter().get_current_number(); }
 EXPORT_FUNCTION(takeEndedNumber)() { return policy.get_meter().take_ended_number(); }
 EXPORT_FUNCTION(getOutcomeElement)(int number, Milliseconds now, int index) {

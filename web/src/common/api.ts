@@ -15,6 +15,8 @@ export interface Stream {
   published_at: number;
   /** In the channel's catalogue: the feed has not ended, but its camera sends nothing. */
   is_silent?: true;
+  /** The running feed is published 3 s or more after its capture. */
+  is_late?: true;
   cut: { source: string; first_segment: number } | null;
 }
 

@@ -39,6 +39,8 @@ export interface SessionStatus extends SinkStatus {
   /** The last position to which the viewer can seek. */
   endPosition: number;
   isFollowingLive: boolean;
+  /** The feed is published 3 s or more after its capture. */
+  isFeedLate: boolean;
   /** The feed has restarted, and the viewer is still at a position in its previous version. */
   hasNewerVersion: boolean;
   /** Poles that are out of reach may store more of this version. */
@@ -93,6 +95,7 @@ export class Session implements Subscriber {
   #isSuspended = false;
   /** The reading of performance.now() at which the live position was 0. */
   #liveOrigin = 0;
+  #isFeedLate = false;
   #maxLayerCount = 0;
   #lastStatus?: SinkStatus;
   #polledAt = performance.now();
@@ -180,6 +183,7 @@ export class Session implements Subscriber {
       stream: this.#rendition?.stream,
       endPosition: Math.max(this.#getEndPosition(), this.#isRunningFeed() ? status.position : 0),
       isFollowingLive: this.#isFollowingLive && this.#isRunningFeed(),
+      isFeedLate: this.#isFeedLate,
       hasNewerVersion,
       isEndUnknown: this.#isNextSegmentMissing,
       acceptsSoundOnly: this.#acceptsSoundOnly,
@@ -270,6 +274,7 @@ export class Session implements Subscriber {
     this.#isPinned = true;
     this.#failure = undefined;
     this.#liveOrigin = headerReceivedAt - header.live_ms;
+    this.#isFeedLate = header.is_late ?? false;
     if (header.quarters) this.#hasPlayedParts = true;
     if (body && !header.is_thinned) this.#stored.saveSegment(next, header, body);
     const slowMs = header.live_ms > 0 ? policy.computeSlowStartTime(now - headerReceivedAt) : 0;

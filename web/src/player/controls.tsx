@@ -26,7 +26,9 @@ function PositionLabel({ session, status, dragPosition }: Playback & { dragPosit
   }
   if (dragPosition !== undefined) return <span>{time}</span>;
   if (status.isFollowingLive) {
-    return status.phase === "playing" ? <span class="badge live">LIVE</span> : null;
+    if (status.phase !== "playing") return null;
+    if (status.isFeedLate) return <span class="badge">DELAYED</span>;
+    return <span class="badge live">LIVE</span>;
   }
   return (
     <button class="button" aria-label="Return to live" onClick={() => session.returnToLive()}>
@@ -49,8 +51,9 @@ function formatSpokenDuration(seconds: number): string {
   );
 }
 
-function describePosition({ stream, position, endPosition, isFollowingLive }: Playback["status"]) {
-  if (isFollowingLive) return "Live";
+function describePosition(status: Playback["status"]) {
+  const { stream, position, endPosition, isFollowingLive, isFeedLate } = status;
+  if (isFollowingLive) return isFeedLate ? "Delayed" : "Live";
   return stream && isLive(stream)
     ? `${formatSpokenDuration(endPosition - position)} behind live`
     : `${formatSpokenDuration(position)} of ${formatSpokenDuration(endPosition)}`;
