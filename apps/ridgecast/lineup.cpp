@@ -77,6 +77,11 @@ std::string read_logo(const std::filesystem::path& path) {
         "'ffmpeg -i FILE -vf scale=-1:72 logo.webp'",
         path.string(), logo.size(), kMaxLogoSize);
   }
+  if (logo.size() > kMaxFirstLoadLogoSize) {
+    fmt::print(stderr,
+               "--logo {} has over {} bytes, so a phone shows it only after its first video\n",
+               path.string(), kMaxFirstLoadLogoSize);
+  }
   return logo;
 }
 

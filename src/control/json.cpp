@@ -37,7 +37,8 @@ BOOST_DESCRIBE_STRUCT(PublicationStatus, (),
                        leading_acknowledged_count, durable_count, missing_count, missing_segments,
                        lost_count, min_copy_count, backlog_bytes, packet_size, is_safe_to_leave,
                        storage_warning, error))
-BOOST_DESCRIBE_STRUCT(FeedDelay, (), (duration, cause))
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SignalLoss, black_seconds, silent_seconds)
+BOOST_DESCRIBE_STRUCT(FeedDelay, (), (duration, cause, signal_loss))
 BOOST_DESCRIBE_STRUCT(Inventory::Run, (), (first, count, layer_count))
 BOOST_DESCRIBE_STRUCT(Inventory, (),
                       (runs, pole_runs, unreachable_pole_count, has_origin, new_disk_pole_count,
@@ -132,7 +133,7 @@ void from_json(const Json& json, DelayCause& cause) {
   }
 }
 void to_json(Json& json, const FeedDelay& delay) { write_members(json, delay); }
-void from_json(const Json& json, FeedDelay& delay) { read_members(json, delay); }
+void from_json(const Json& json, FeedDelay& delay) { read_members(json, delay, "signal_loss"); }
 
 void to_json(Json& json, const Error& error) {
   json = {{"code", to_string(error.code)}, {"number", error.code}, {"message", error.message}};

@@ -107,8 +107,11 @@ class Trace final : public Operation {
   }
 
   void finish_trace() {
-    const Json report = {
-        {"name", name_}, {"is_retrievable", steps_.back()["is_ok"]}, {"steps", steps_}};
+    const Json report = {{"name", name_},
+                         {"is_retrievable", steps_.back()["is_ok"]},
+                         {"steps", steps_},
+                         {"has_path", stream_ && stream_->is_running_feed() &&
+                                          stream_->name == name_ && node_.get_config().identity}};
     std::exchange(on_done_, {})(Result<Json>(tl::in_place, report));
   }
 

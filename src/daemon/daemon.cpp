@@ -76,6 +76,7 @@ struct Daemon::Parts {
     if (!config.control_socket.empty()) {
       control::MethodTable methods;
       if (fleet) methods = fleet->list_control_methods(web_services->get_collector());
+      if (fleet) methods.merge(web_services->list_control_methods());
       control_server.emplace(loop, environment.counters, config.control_socket,
                              config.control_socket_mode,
                              control::make_control_protocol(node, methods));

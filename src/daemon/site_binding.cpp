@@ -13,6 +13,7 @@
 #include "fleet/file_store.hpp"
 #include "runtime/failure.hpp"
 #include "runtime/files.hpp"
+#include "telemetry/alert_history.hpp"
 #include "telemetry/neighbor_roster.hpp"
 #include "telemetry/site_layout.hpp"
 
@@ -54,8 +55,8 @@ void erase_pole_lists(Storage& storage) {
   if (const auto roster = storage.read_value(custody::kRosterKey))
     storage.write_value(custody::kMixedRosterKey, *roster);
   std::vector<std::string> keys;
-  for (const std::string_view prefix :
-       {custody::kRosterKey, telemetry::kNeighborKeyPrefix, telemetry::kLayoutKeyPrefix})
+  for (const std::string_view prefix : {custody::kRosterKey, telemetry::kNeighborKeyPrefix,
+                                        telemetry::kLayoutKeyPrefix, telemetry::kAlertKeyPrefix})
     storage.scan_keys(prefix, [&](std::string_view key) { keys.emplace_back(key); });
   for (const std::string& key : keys) storage.erase_value(key);
   storage.sync_writes([](const Result<>&) {});

@@ -139,7 +139,8 @@ void Gateway::route_request(http::Exchange& exchange) {
           std::bind_front(config_.find_station, exchange.get_request().client_address);
     return open_page_socket(
         exchange, pages_, media_files_, node_.get_transport().get_phone_copies(), std::move(client),
-        hash_client_address(exchange.get_request()), node_.get_cell() != nullptr);
+        hash_client_address(exchange.get_request()), node_.get_cell() != nullptr,
+        node_.get_config().identity ? node_.get_config().identity->certificate->label : "");
   }
   if (path == "/api/crew") return open_crew_socket(exchange, node_, playout_);
   if (path == "/ndn") return open_ndn_face(exchange);
@@ -172,6 +173,10 @@ void Gateway::route_operator_request(http::Exchange& exchange, std::string_view 
   if (path == "/api/operator/site" && collector_ != nullptr) {
     return serve_site_map(exchange, *collector_, can_inject_faults);
   }
+  if (path == "/api/operator/alerts" && collector_ != nullptr)
+    return serve_alert_history(exchange, *collector_);
+  if (path == "/api/operator/path" && collector_ != nullptr)
+    return serve_feed_path(exchange, *collector_);
   if (path == kFaultsPath && can_inject_faults) {
     return relay_fault(exchange, loop_, config_.fault_socket);
   }

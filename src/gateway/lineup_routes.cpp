@@ -61,8 +61,10 @@ void LineupRoutes::serve_lineup(http::Exchange& exchange) {
     for (const LineupStage& stage : lineup->stages)
       json["stages"].push_back(describe_stage(stage, feeds.streams, *from_time));
     if (const ShowDocument logo = find_site_document(directory_, ShowKind::logo);
-        !logo.content.empty())
+        !logo.content.empty()) {
       json["logo"] = fmt::format("/api/lineup/logo?v={}", logo.sequence);
+      if (logo.content.size() > kMaxFirstLoadLogoSize) json["is_logo_large"] = true;
+    }
     exchange.send_response(
         create_compressed_response(exchange.get_request(), "application/json", format_json(json)));
   };

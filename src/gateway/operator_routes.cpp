@@ -1,6 +1,7 @@
 #include "gateway/operator_routes.hpp"
 
 #include <boost/algorithm/string/predicate.hpp>
+#include <charconv>
 
 #include "gateway/pole_json.hpp"
 #include "gateway/responses.hpp"
@@ -42,6 +43,26 @@ Result<> authorize_operator(const http::Request& request,
   return {};
 }
 
+void serve_alert_history(http::Exchange& exchange, const telemetry::Collector& collector) {
+  const Json history{{"date", collector.estimate_date().count()},
+                     {"alerts", collector.get_alert_history().list_alerts()}};
+  exchange.send_response(
+      create_compressed_response(exchange.get_request(), "application/json", format_json(history)));
+}
+
+void serve_feed_path(http::Exchange& exchange, telemetry::Collector& collector) {
+  QueryReader reader(exchange.get_request());
+  const std::string_view pole = reader.read_text("pole").value_or("");
+  std::uint64_t id = 0;
+  if (pole.size() != 16 || std::from_chars(pole.begin(), pole.end(), id, 16).ptr != pole.end())
+    return send_error(exchange, {ErrorCode::invalid_input, "pole must be 16 hexadecimal digits"});
+  const auto diagnosis =
+      ndn::Name::parse_uri(reader.read_text("feed").value_or(""))
+          .and_then([&](const ndn::Name& feed) { return collector.poll_path(feed, NodeId{id}); });
+  if (!diagnosis) return send_error(exchange, diagnosis.error());
+  exchange.send_response(create_json_response(Json(*diagnosis)));
+}
+
 void serve_site_map(http::Exchange& exchange, telemetry::Collector& collector,
                     bool can_inject_faults) {
   QueryReader reader(exchange.get_request());
@@ -58,7 +79,7 @@ void serve_site_map(http::Exchange& exchange, telemetry::Collector& collector,
       create_json_response({{"poles", poles},
                             {"cameras", cameras},
                             {"audience", sum_site_audience(nodes, collector.get_feeds())},
-                            {"alerts", telemetry::find_alerts(nodes, collector.estimate_date())},
+                            {"alerts", collector.check_alerts(nodes)},
                             {"can_inject_faults", can_inject_faults}}));
 }
 

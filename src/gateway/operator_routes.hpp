@@ -23,4 +23,8 @@ Result<> authorize_operator(const http::Request& request,
 void serve_site_map(http::Exchange& exchange, telemetry::Collector& collector,
                     bool can_inject_faults);
 
+void serve_alert_history(http::Exchange& exchange, const telemetry::Collector& collector);
+/// Sends the PathDiagnosis of the query's `pole` and `feed`, or null while it is being made.
+void serve_feed_path(http::Exchange& exchange, telemetry::Collector& collector);
+
 }  // namespace ridgecast::gateway

@@ -16,7 +16,8 @@ class PageSocket final : public http::WebSocketSession, PageLink {
  public:
   PageSocket(http::WebSocket& socket, PageService& pages, MediaFiles& media_files,
              sharing::PhoneCopies* phones, const std::optional<cell::Client>& client,
-             std::optional<std::size_t> address_hash, bool has_access_radio, bool accepts_slices)
+             std::optional<std::size_t> address_hash, bool has_access_radio, bool accepts_slices,
+             const std::string& pole_label)
       : socket_(socket),
         media_files_(media_files),
         phones_(phones),
@@ -24,6 +25,8 @@ class PageSocket final : public http::WebSocketSession, PageLink {
         needs_receipts_(!client || !has_access_radio),
         accepts_slices_(accepts_slices) {
     session_.emplace(pages, static_cast<PageLink&>(*this), client);
+    if (!pole_label.empty())
+      queue_text(format_json({{"type", "pole"}, {"name", pole_label}}), /*is_snapshot=*/false);
   }
 
   ~PageSocket() override {
@@ -164,15 +167,17 @@ class PageSocket final : public http::WebSocketSession, PageLink {
 
 void open_page_socket(http::Exchange& exchange, PageService& pages, MediaFiles& media_files,
                       sharing::PhoneCopies* phones, std::optional<cell::Client> client,
-                      std::optional<std::size_t> address_hash, bool has_access_radio) {
+                      std::optional<std::size_t> address_hash, bool has_access_radio,
+                      const std::string& pole_label) {
   const bool accepts_slices = exchange.get_request().query.contains("slices");
-  exchange.accept_websocket(sharing::kChunkHeaderSize + kMaxPartSize,
-                            [&pages, &media_files, phones, client = std::move(client), address_hash,
-                             has_access_radio, accepts_slices](http::WebSocket& socket) {
-                              return std::make_unique<PageSocket>(socket, pages, media_files,
-                                                                  phones, client, address_hash,
-                                                                  has_access_radio, accepts_slices);
-                            });
+  exchange.accept_websocket(
+      sharing::kChunkHeaderSize + kMaxPartSize,
+      [&pages, &media_files, phones, client = std::move(client), address_hash, has_access_radio,
+       accepts_slices, pole_label](http::WebSocket& socket) {
+        return std::make_unique<PageSocket>(socket, pages, media_files, phones, client,
+                                            address_hash, has_access_radio, accepts_slices,
+                                            pole_label);
+      });
 }
 
 }  // namespace ridgecast::gateway

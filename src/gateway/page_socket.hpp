@@ -11,6 +11,7 @@ namespace ridgecast::gateway {
 /// for a page on this host. The other arguments outlive the connection.
 void open_page_socket(http::Exchange& exchange, PageService& pages, MediaFiles& media_files,
                       sharing::PhoneCopies* phones, std::optional<cell::Client> client,
-                      std::optional<std::size_t> address_hash, bool has_access_radio);
+                      std::optional<std::size_t> address_hash, bool has_access_radio,
+                      const std::string& pole_label);
 
 }  // namespace ridgecast::gateway

@@ -4,7 +4,8 @@
 #include <boost/mp11/algorithm.hpp>
 
 #include "control/json.hpp"
-#include "telemetry/alerts.hpp"
+#include "telemetry/alert_history.hpp"
+#include "telemetry/path_diagnosis.hpp"
 #include "telemetry/site_audience.hpp"
 
 namespace ridgecast::telemetry {
@@ -18,6 +19,10 @@ BOOST_DESCRIBE_STRUCT(Alert, (), (pole, cause, is_critical, message))
 
 inline void to_json(Json& json, ReleaseState state) {
   json = boost::describe::enum_to_string(state, "unknown");
+}
+
+inline void to_json(Json& json, LimitCause cause) {
+  json = boost::describe::enum_to_string(cause, "unknown");
 }
 
 inline void to_json(Json& json, AlertCause cause) {

@@ -73,9 +73,10 @@ void add_report_metrics(MetricList& metrics, const PoleStatus& node) {
   add_audience_metrics(metrics, "pole", sum_stages(report.audience), labels);
 }
 
-void add_alert_metrics(MetricList& metrics, const std::vector<PoleStatus>& nodes, SiteTime date) {
+void add_alert_metrics(MetricList& metrics, const std::vector<PoleStatus>& nodes,
+                       const std::vector<telemetry::Alert>& alerts) {
   std::set<std::pair<NodeId, telemetry::AlertCause>> added_alerts;
-  for (const telemetry::Alert& alert : find_alerts(nodes, date)) {
+  for (const telemetry::Alert& alert : alerts) {
     if (!added_alerts.emplace(alert.pole, alert.cause).second) continue;
     metrics.add_sample(
         "node_alert", "1 for each alert on the map", 1,
@@ -101,7 +102,7 @@ void add_site_metrics(MetricList& metrics, telemetry::Collector& collector) {
   add_audience_metrics(metrics, "site", audience.total, {});
   for (const telemetry::StageSummary& stage : audience.stages)
     add_audience_metrics(metrics, "stage", stage.counts, {{"stage", stage.name}});
-  add_alert_metrics(metrics, nodes, collector.estimate_date());
+  add_alert_metrics(metrics, nodes, collector.check_alerts(nodes));
 }
 
 }  // namespace ridgecast::gateway

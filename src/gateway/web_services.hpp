@@ -1,5 +1,6 @@
 #pragma once
 
+#include "control/request_handler.hpp"
 #include "gateway/gateway.hpp"
 #include "telemetry/telemetry_service.hpp"
 
@@ -14,10 +15,13 @@ class WebServices {
 
   /// The node is not a phone.
   telemetry::Collector& get_collector() { return telemetry_->get_collector(); }
+  /// The node is not a phone.
+  control::MethodTable list_control_methods();
   /// Returns "" if there is no gateway.
   std::string get_gateway_url() const { return gateway_ ? gateway_->get_url() : ""; }
 
  private:
+  Node& node_;
   std::optional<telemetry::TelemetryService> telemetry_;
   std::optional<Gateway> gateway_;
 };

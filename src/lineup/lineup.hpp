@@ -6,6 +6,8 @@
 namespace ridgecast {
 
 inline constexpr std::size_t kMaxLogoSize = 8 << 10;
+/// A phone downloads a larger logo only once it has watched a video.
+inline constexpr std::size_t kMaxFirstLoadLogoSize = 700;
 
 struct LineupSet {
   std::string act;

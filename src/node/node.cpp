@@ -186,6 +186,7 @@ cell::Cell* Node::get_cell() { return parts_->cell.get(); }
 LinkLayer& Node::get_link_layer() { return parts_->link; }
 InterestPlane& Node::get_interest_plane() { return *parts_->interest_plane; }
 std::optional<double> Node::get_battery_level() const { return parts_->battery_level; }
+bool Node::is_battery_low() const { return parts_->is_battery_low; }
 std::uint64_t Node::get_custody_used_bytes() const {
   return parts_->segment_store.get_pinned_bytes();
 }

@@ -86,6 +86,7 @@ class Node {
   cell::Cell* get_cell();
   InterestPlane& get_interest_plane();
   std::optional<double> get_battery_level() const;
+  bool is_battery_low() const;
   std::uint64_t get_custody_used_bytes() const;
   /// Returns by how much the disk is too small for `write_bytes` more, after free_disk_space().
   std::uint64_t get_missing_disk_bytes(std::uint64_t write_bytes);

@@ -30,6 +30,11 @@ class BackboneRouter final : public RouterBase {
                                           std::span<const Neighbor> excluded) override {
     return selector_.select_next_hop(destination, stream, excluded);
   }
+  std::optional<Neighbor> find_tree_parent(StreamId stream, NodeId origin) const override {
+    const std::optional<RouteInfo> route = find_route(origin);
+    if (!route) return std::nullopt;
+    return trees_.find_current_parent(stream, origin).value_or(route->next_hop);
+  }
   bool is_route_lossy(NodeId destination) const override;
   Duration estimate_path_airtime(NodeId source) const override;
   double count_added_links(NodeId source, std::optional<StreamId> stream) const override {

@@ -139,6 +139,11 @@ class NextHopPolicy {
   virtual std::optional<Neighbor> select_next_hop(NodeId destination,
                                                   std::optional<StreamId> stream,
                                                   std::span<const Neighbor> excluded) = 0;
+  /// Returns this node's parent in the tree of `stream`, or else its route's next hop. Unlike
+  /// select_next_hop(), it changes nothing.
+  virtual std::optional<Neighbor> find_tree_parent(StreamId /*stream*/, NodeId /*origin*/) const {
+    return std::nullopt;
+  }
   /// Returns true if `neighbor` is one of the next hops that select_next_hop() chooses among.
   virtual bool is_successor(NodeId destination, Neighbor neighbor) const = 0;
   /// `listener` runs when a neighbour becomes suspect, or the route to a publisher changes.

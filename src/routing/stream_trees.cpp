@@ -56,6 +56,12 @@ Neighbor StreamTrees::select_parent(StreamId stream, const Route& route,
   return *tree->parent;
 }
 
+std::optional<Neighbor> StreamTrees::find_current_parent(StreamId stream, NodeId origin) const {
+  const auto tree = trees_.find(to_tree_key(stream, origin));
+  if (tree == trees_.end() || environment_.now() >= tree->second.carried_until) return std::nullopt;
+  return tree->second.parent;
+}
+
 bool StreamTrees::confirm_change(Tree& tree, bool has_saving) {
   if (!has_saving) {
     tree.change_parent_at.reset();

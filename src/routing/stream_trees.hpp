@@ -20,6 +20,8 @@ class StreamTrees {
   /// Returns the parent among `successors`, which is not empty.
   Neighbor select_parent(StreamId stream, const Route& route,
                          std::span<const Candidate> successors);
+  /// Returns nothing unless this node carries `stream`.
+  std::optional<Neighbor> find_current_parent(StreamId stream, NodeId origin) const;
   /// See RouteView::count_added_links().
   double count_added_links(NodeId origin, std::optional<StreamId> stream) const;
   void mark_carried(StreamId stream, NodeId origin);

@@ -157,6 +157,18 @@ std::vector<Alert> find_report_alerts(NodeId id, const PoleReport& report) {
     add_alert(late_feed, delay.duration >= kCriticalFeedDelay,
               fmt::format("Late feed: {} is {}", feed.feed, describe_late_feed(delay)));
   }
+  for (const SignalLossReport& feed : report.signal_losses) {
+    if (feed.is_black) {
+      add_alert(
+          black_picture, false,
+          fmt::format("Black picture: {}. Check the lens cap, the iris and the mixer's output.",
+                      feed.feed));
+    }
+    if (feed.is_silent) {
+      add_alert(no_sound, false,
+                fmt::format("No sound: {}. Check the audio cable and the desk's feed.", feed.feed));
+    }
+  }
   if (const Duration backlog = kSegmentDuration * publishing.base_backlog_count;
       backlog >= kMaxBaseBacklog) {
     add_alert(custody_backlog, true,

@@ -7,7 +7,8 @@ namespace ridgecast::telemetry {
 BOOST_DEFINE_FIXED_ENUM_CLASS(AlertCause, std::uint8_t, dead_pole, dead_camera, cut_off, no_report,
                               lost_source, custody_backlog, custody_full, disk, battery,
                               battery_unreadable, loss, interference, saturation, refused_viewers,
-                              key_expiry, bad_sessions, flat_battery, late_feed, cpu)
+                              key_expiry, bad_sessions, flat_battery, late_feed, cpu, black_picture,
+                              no_sound)
 
 /// A reason to visit a pole or a camera.
 struct Alert {

@@ -89,6 +89,20 @@ std::vector<PoleStatus> Collector::list_poles() {
   return poles;
 }
 
+std::vector<Alert> Collector::check_alerts(const std::vector<PoleStatus>& nodes) {
+  std::vector<Alert> alerts = find_alerts(nodes, estimate_date());
+  alert_history_.record_alerts(alerts, nodes, estimate_date());
+  return alerts;
+}
+
+Result<std::optional<PathDiagnosis>> Collector::poll_path(const ndn::Name& feed, NodeId pole) {
+  for (const StreamPtr& stream : list_running_feeds(directory_)) {
+    if (stream->name == feed || stream->versioned_name == feed)
+      return path_tracer_.poll_diagnosis(stream, pole);
+  }
+  return make_error(ErrorCode::not_found, feed.to_uri() + " is not a running feed");
+}
+
 SiteTime Collector::estimate_date() const {
   return std::max(trust_.get_site_time(), duration_cast<SiteTime>(environment_.read_wall_clock()));
 }
@@ -304,7 +318,8 @@ void Collector::send_interest(Entry& entry) {
                            ndn::encode_interest({.name = entry.pending_names.back(),
                                                  .can_be_prefix = true,
                                                  .must_be_fresh = true,
-                                                 .lifetime = lifetime}));
+                                                 .lifetime = lifetime,
+                                                 .hop_limit = UINT8_MAX}));
 }
 
 void Collector::accept_report(Entry& entry, const ndn::Data& data) {

@@ -5,7 +5,8 @@
 #include "base/token_bucket.hpp"
 #include "directory/directory.hpp"
 #include "ndn/data.hpp"
-#include "telemetry/pole_status.hpp"
+#include "telemetry/alert_history.hpp"
+#include "telemetry/path_tracer.hpp"
 #include "telemetry/site_layout.hpp"
 
 namespace ridgecast::telemetry {
@@ -28,6 +29,12 @@ class Collector {
   const std::vector<StreamPtr>& get_feeds() const { return live_streams_; }
   /// Returns site time or the local wall clock, whichever is later.
   SiteTime estimate_date() const;
+  /// Returns the alerts of `nodes`, the result of list_nodes(), and adds them to the history.
+  std::vector<Alert> check_alerts(const std::vector<PoleStatus>& nodes);
+  const AlertHistory& get_alert_history() const { return alert_history_; }
+  /// See PathTracer::poll_diagnosis(). Fails unless `feed` is running.
+  Result<std::optional<PathDiagnosis>> poll_path(const ndn::Name& feed, NodeId pole);
+  PathTracer& get_path_tracer() { return path_tracer_; }
 
   void on_data_received(NodeId source, const ndn::Data& data);
   void on_fragment_received(NodeId source, ReportFragment fragment);
@@ -86,6 +93,8 @@ class Collector {
   std::optional<NodeId> local_id_;
   std::function<void(Duration)> subscribe_;
   SiteLayout layout_{environment_};
+  AlertHistory alert_history_{environment_};
+  PathTracer path_tracer_{environment_, datagrams_};
   std::map<NodeId, Entry> entries_;
   /// The fewest nodes that have had a route since the last subscription.
   std::ptrdiff_t subscribed_count_ = 0;

@@ -6,40 +6,19 @@
 namespace ridgecast::telemetry {
 namespace {
 
-/// The first bytes of datagrams. Those of an Interest and a Data packet are 5 and 6.
-constexpr std::uint8_t kSubscriptionType = 1;
-constexpr std::uint8_t kNoticeType = 2;
-constexpr std::uint8_t kPositionType = 4;
-constexpr std::uint8_t kFragmentType = 7;
-
 /// Visits the members of PoleReport that `format` has.
 void visit_report_members(ReportFormat format, const auto& visit) {
   using namespace boost::mp11;
   using AllMembers = Members<PoleReport>;
-  using FragmentedMembers = mp_take_c<AllMembers, mp_size<AllMembers>::value - 1>;
+  using CpuMembers = mp_take_c<AllMembers, mp_size<AllMembers>::value - 1>;
+  using FragmentedMembers = mp_take_c<AllMembers, mp_size<CpuMembers>::value - 1>;
   using ExtendedMembers = mp_take_c<AllMembers, mp_size<FragmentedMembers>::value - 3>;
   using BasicMembers = mp_take_c<AllMembers, mp_size<ExtendedMembers>::value - 2>;
   if (format == ReportFormat::basic) mp_for_each<BasicMembers>(visit);
   if (format == ReportFormat::extended) mp_for_each<ExtendedMembers>(visit);
   if (format == ReportFormat::fragmented) mp_for_each<FragmentedMembers>(visit);
+  if (format == ReportFormat::with_cpu) mp_for_each<CpuMembers>(visit);
   if (format == ReportFormat::full) mp_for_each<AllMembers>(visit);
-}
-
-template <typename Message>
-Bytes encode_message(std::uint8_t type, const Message& message) {
-  Bytes bytes{type};
-  ByteWriter writer(bytes);
-  write_value(writer, message);
-  return bytes;
-}
-
-template <typename Message>
-std::optional<Message> decode_message(std::uint8_t type, ByteSpan bytes) {
-  ByteReader reader(bytes);
-  if (reader.read_integer<std::uint8_t>() != type) return std::nullopt;
-  Message message;
-  read_value(reader, message);
-  return reader.is_complete() ? std::optional(message) : std::nullopt;
 }
 
 }  // namespace
@@ -79,9 +58,10 @@ bool shrink_report(PoleReport& report) {
   // The links are in order of cost. A state with a short reason, or none, still beats no report.
   return remove_last(report.links, kMaxReportedLinks / 4) ||
          remove_last(report.release.error, kMaxReportedErrorSize / 4) ||
-         remove_last(report.feed_delays, 1) || remove_last(report.expired_keys, 0) ||
-         remove_last(report.lost_poles, 0) || remove_last(report.links, 0) ||
-         remove_last(report.release.error, 0) || remove_last(report.feed_delays, 0) ||
+         remove_last(report.feed_delays, 1) || remove_last(report.signal_losses, 1) ||
+         remove_last(report.expired_keys, 0) || remove_last(report.lost_poles, 0) ||
+         remove_last(report.links, 0) || remove_last(report.release.error, 0) ||
+         remove_last(report.feed_delays, 0) || remove_last(report.signal_losses, 0) ||
          remove_last(report.publishing.lost_feed, 0);
 }
 
@@ -92,7 +72,7 @@ std::vector<Bytes> split_report(ByteSpan packet, std::size_t max_size) {
   std::vector<Bytes> datagrams((packet.size() + payload_size - 1) / payload_size);
   for (std::size_t index = 0; index < datagrams.size(); ++index) {
     ByteWriter writer(datagrams[index]);
-    writer.write_integer(kFragmentType);
+    writer.write_integer(MessageType::fragment);
     writer.write_integer(checksum);
     writer.write_integer<std::uint8_t>(index);
     writer.write_integer<std::uint8_t>(datagrams.size());
@@ -104,7 +84,7 @@ std::vector<Bytes> split_report(ByteSpan packet, std::size_t max_size) {
 
 std::optional<ReportFragment> decode_fragment(ByteSpan bytes) {
   ByteReader reader(bytes);
-  if (reader.read_integer<std::uint8_t>() != kFragmentType) return std::nullopt;
+  if (reader.read_integer<MessageType>() != MessageType::fragment) return std::nullopt;
   ReportFragment fragment{reader.read_integer<std::uint32_t>(), reader.read_integer<std::uint8_t>(),
                           reader.read_integer<std::uint8_t>()};
   if (!reader.has_more() || fragment.index >= fragment.count || fragment.count > kMaxFragmentCount)
@@ -125,25 +105,27 @@ std::optional<Bytes> ReportAssembler::add_fragment(ReportFragment fragment) {
 }
 
 Bytes encode_subscription(const Subscription& subscription) {
-  return encode_message(kSubscriptionType, subscription);
+  return encode_message(MessageType::subscription, subscription);
 }
 
 std::optional<Subscription> decode_subscription(ByteSpan bytes) {
-  return decode_message<Subscription>(kSubscriptionType, bytes);
+  return decode_message<Subscription>(MessageType::subscription, bytes);
 }
 
-Bytes encode_notice(const ChangeNotice& notice) { return encode_message(kNoticeType, notice); }
+Bytes encode_notice(const ChangeNotice& notice) {
+  return encode_message(MessageType::notice, notice);
+}
 
 std::optional<ChangeNotice> decode_notice(ByteSpan bytes) {
-  return decode_message<ChangeNotice>(kNoticeType, bytes);
+  return decode_message<ChangeNotice>(MessageType::notice, bytes);
 }
 
 Bytes encode_position(const PositionMessage& message) {
-  return encode_message(kPositionType, message);
+  return encode_message(MessageType::position, message);
 }
 
 std::optional<PositionMessage> decode_position(ByteSpan bytes) {
-  return decode_message<PositionMessage>(kPositionType, bytes);
+  return decode_message<PositionMessage>(MessageType::position, bytes);
 }
 
 std::vector<NodeId> list_lost_pole_ids(const PoleReport& report) {

@@ -105,6 +105,16 @@ struct FeedDelayReport {
 };
 BOOST_DESCRIBE_STRUCT(FeedDelayReport, (), (feed, delay_milliseconds, cause))
 
+/// A feed of the reporting node whose source is black or silent.
+struct SignalLossReport {
+  std::string feed;
+  bool is_black = false;
+  bool is_silent = false;
+
+  bool operator==(const SignalLossReport&) const = default;
+};
+BOOST_DESCRIBE_STRUCT(SignalLossReport, (), (feed, is_black, is_silent))
+
 /// For how many of the last 60 seconds a pole's CPU has limited its layers, and its admission.
 struct CpuReport {
   std::uint8_t limited_seconds = 0;
@@ -154,6 +164,8 @@ struct PoleReport {
   std::vector<FeedDelayReport> feed_delays;  ///< The longest first.
   // ReportFormat::fragmented ends here.
   CpuReport cpu;
+  // ReportFormat::with_cpu ends here.
+  std::vector<SignalLossReport> signal_losses;
 
   bool operator==(const PoleReport&) const = default;
 };
@@ -164,7 +176,8 @@ BOOST_DESCRIBE_STRUCT(PoleReport, (),
                        refusal_count, min_layer_count, max_layer_count, cache_used_bytes,
                        cache_limit_bytes, custody_used_bytes, custody_limit_bytes,
                        lost_segment_count, links, lost_poles, publishing, release, audience,
-                       lost_positions, access_channel_id, expired_keys, feed_delays, cpu))
+                       lost_positions, access_channel_id, expired_keys, feed_delays, cpu,
+                       signal_losses))
 
 /// The content of a report's Data packet. Carrying the signer's certificate costs less airtime than
 /// fetching it would.
@@ -176,14 +189,31 @@ struct ReportContent {
 /// A report's first byte. Poles of different releases must read each other's reports during a
 /// rollout, so an Interest asks for `extended` by ending in a component of kExtendedNonceType. A
 /// pole that does not know that format ignores the type. With CanBePrefix as well, it asks for
-/// `fragmented`, and accepts ReportFragments. With MustBeFresh too, it asks for `full`.
-enum class ReportFormat : std::uint8_t { basic = 2, extended = 3, fragmented = 4, full = 5 };
+/// `fragmented`, and accepts ReportFragments. With MustBeFresh too, it asks for `with_cpu`, and
+/// with a HopLimit also for `full`.
+enum class ReportFormat : std::uint8_t {
+  basic = 2,
+  extended = 3,
+  fragmented = 4,
+  with_cpu = 5,
+  full = 6
+};
 inline constexpr std::uint16_t kExtendedNonceType = ndn::component_type::kSequenceNumber;
 
 Bytes encode_report(const ReportContent& content, ReportFormat format = ReportFormat::full);
 std::optional<ReportContent> decode_report(ByteSpan bytes);
 /// Removes the least useful detail. Returns false if none is left.
 bool shrink_report(PoleReport& report);
+
+/// The first byte of a datagram. Those of an Interest and a Data packet are 5 and 6.
+enum class MessageType : std::uint8_t {
+  subscription = 1,
+  notice = 2,
+  position = 4,
+  fragment = 7,
+  hop_query = 8,
+  hop_reply = 9
+};
 
 /// One part of a signed report that exceeds a datagram.
 struct ReportFragment {

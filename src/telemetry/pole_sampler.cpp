@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "link/link_layer.hpp"
+#include "telemetry/radio_diagnosis.hpp"
 
 namespace ridgecast::telemetry {
 namespace {
@@ -83,9 +84,41 @@ PoleReport PoleSampler::sample_pole(const std::vector<StreamPtr>& live_streams) 
   sample_custody(report);
   sample_links(report);
   sample_publishing(report.publishing);
-  report.feed_delays = sample_feed_delays();
+  sample_feeds(report);
   sample_layers(report, live_streams);
   return report;
+}
+
+HopReport PoleSampler::sample_hop(const Stream& feed) {
+  const PoleReport report = sample_pole({});
+  const Identity& identity = *node_.get_config().identity;
+  HopReport hop{.label = identity.certificate->label.substr(0, kMaxReportedLabelSize),
+                .layer_count = static_cast<std::uint8_t>(std::min<std::size_t>(
+                    node_.get_transport().get_layer_ceiling(feed), feed.layer_kbps.size())),
+                .backbone_busy_percent = report.backbone_busy_percent,
+                .access_busy_percent = report.access_busy_percent,
+                .has_access_interference = has_access_interference(report),
+                .is_cpu_limited = node_.get_environment().cpu_limits.layer_limit <
+                                  static_cast<double>(feed.layer_kbps.size()),
+                .is_battery_low = node_.is_battery_low(),
+                .all_viewer_count = report.viewer_count};
+  for (const auto& [stage, counts] : report.audience) {
+    if (stage != audience::compute_stage_id(feed)) continue;
+    hop.viewer_count = counts.viewer_count;
+    hop.total_kbps = counts.total_kbps;
+  }
+  if (feed.origin == identity.get_id()) return hop;
+  const std::optional<Neighbor> parent = node_.get_router().find_tree_parent(feed.id, feed.origin);
+  for (const NeighborInfo& neighbor : node_.get_router().list_neighbors()) {
+    if (neighbor.neighbor != parent) continue;
+    const ChannelState& channel = node_.get_link_layer().get_channel(parent->face);
+    hop.upstream = neighbor.id;
+    hop.is_upstream_wired = node_.get_link_layer().get_properties(parent->face).is_point_to_point;
+    hop.upstream_busy_percent =
+        to_percent(hop.is_upstream_wired ? channel.recent_busy_ratio : channel.busy_ratio);
+    hop.upstream_loss_percent = to_percent(neighbor.loss_ratio);
+  }
+  return hop;
 }
 
 void PoleSampler::sample_custody(PoleReport& report) {
@@ -136,9 +169,9 @@ void PoleSampler::sample_links(PoleReport& report) {
   report.has_high_loss = loss_window_.has_high_loss();
 }
 
-std::vector<FeedDelayReport> PoleSampler::sample_feed_delays() {
+void PoleSampler::sample_feeds(PoleReport& report) {
   constexpr std::size_t kMaxNameSize = UINT8_MAX;
-  std::vector<FeedDelayReport> delays;
+  std::vector<FeedDelayReport>& delays = report.feed_delays;
   for (const FeedSource& source : node_.get_producer()->list_feed_sources()) {
     if (!source.delay ||
         node_.get_environment().now() > source.last_segment_at + kFeedDelayLifetime)
@@ -147,10 +180,13 @@ std::vector<FeedDelayReport> PoleSampler::sample_feed_delays() {
         std::min<std::int64_t>(source.delay->duration / 1ms, UINT32_MAX);
     delays.push_back({source.name.to_uri().substr(0, kMaxNameSize),
                       static_cast<std::uint32_t>(milliseconds), source.delay->cause});
+    const SignalLoss loss = source.delay->signal_loss;
+    if ((loss.is_black() || loss.is_silent()) &&
+        report.signal_losses.size() < kMaxReportedFeedDelays)
+      report.signal_losses.push_back({delays.back().feed, loss.is_black(), loss.is_silent()});
   }
   std::ranges::stable_sort(delays, std::greater(), &FeedDelayReport::delay_milliseconds);
   delays.resize(std::min(delays.size(), kMaxReportedFeedDelays));
-  return delays;
 }
 
 void PoleSampler::sample_publishing(PublishingReport& report) {

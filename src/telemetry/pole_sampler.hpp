@@ -3,6 +3,7 @@
 #include "node/node.hpp"
 #include "telemetry/loss_window.hpp"
 #include "telemetry/neighbor_roster.hpp"
+#include "telemetry/path_diagnosis.hpp"
 
 namespace ridgecast::telemetry {
 
@@ -24,12 +25,13 @@ class PoleSampler {
   void record_samples();
   bool needs_loss_probes() const { return loss_window_.needs_more_samples(); }
   PoleReport sample_pole(const std::vector<StreamPtr>& live_streams);
+  HopReport sample_hop(const Stream& feed);
 
  private:
   void sample_custody(PoleReport& report);
   void sample_radios(PoleReport& report);
   void sample_links(PoleReport& report);
-  std::vector<FeedDelayReport> sample_feed_delays();
+  void sample_feeds(PoleReport& report);
   void sample_publishing(PublishingReport& report);
   void sample_layers(PoleReport& report, const std::vector<StreamPtr>& live_streams);
 

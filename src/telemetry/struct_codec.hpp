@@ -54,4 +54,22 @@ void read_value(ByteReader& reader, Value& value) {
   }
 }
 
+/// A message is its one-byte `type`, and then its members.
+template <typename Message>
+Bytes encode_message(auto type, const Message& message) {
+  Bytes bytes{static_cast<std::uint8_t>(type)};
+  ByteWriter writer(bytes);
+  write_value(writer, message);
+  return bytes;
+}
+
+template <typename Message>
+std::optional<Message> decode_message(auto type, ByteSpan bytes) {
+  ByteReader reader(bytes);
+  if (reader.read_integer<decltype(type)>() != type) return std::nullopt;
+  Message message;
+  read_value(reader, message);
+  return reader.is_complete() ? std::optional(message) : std::nullopt;
+}
+
 }  // namespace ridgecast::telemetry

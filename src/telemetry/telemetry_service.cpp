@@ -3,6 +3,7 @@
 #include "directory/running_feeds.hpp"
 #include "routing/datagram_service.hpp"
 #include "security/signed_data.hpp"
+#include "telemetry/struct_codec.hpp"
 
 namespace ridgecast::telemetry {
 namespace {
@@ -53,6 +54,10 @@ void TelemetryService::on_datagram_received(NodeId source, ByteSpan body) {
     collector_.on_notice_received(source, *notice);
   } else if (const auto position = decode_position(body)) {
     roster_.on_position_received(source, *position);
+  } else if (const auto query = decode_message<HopQuery>(MessageType::hop_query, body)) {
+    answer_hop_query(source, *query);
+  } else if (auto reply = decode_message<HopReply>(MessageType::hop_reply, body)) {
+    collector_.get_path_tracer().on_reply_received(source, std::move(*reply));
   } else if (std::ranges::equal(body, kLossProbeRequest)) {
     prober_.start_probes();
   } else {
@@ -74,6 +79,15 @@ void TelemetryService::on_interest_received(NodeId source, const ndn::Interest& 
   }
   pending_interests_.emplace_back(source, interest);
   if (pending_interests_.size() == 1) report_timer_.start_after(0s);
+}
+
+void TelemetryService::answer_hop_query(NodeId source, const HopQuery& query) {
+  const auto feed = node_.get_directory().find_stream(query.feed);
+  if (!feed || !node_.get_producer() || !hop_replies_.try_consume(node_.get_environment().now()))
+    return node_.get_environment().counters.increment("drop.telemetry_hop_query");
+  node_.get_router().send_datagram(
+      source, DatagramPort::telemetry,
+      encode_message(MessageType::hop_reply, HopReply{query.nonce, sampler_.sample_hop(**feed)}));
 }
 
 void TelemetryService::check_for_changes() {
@@ -102,7 +116,8 @@ Buffer TelemetryService::sign_report(const ndn::Interest& interest, PoleReport r
   ReportFormat format = ReportFormat::basic;
   if (name.get_component(name.size() - 1).type == kExtendedNonceType)
     format = interest.can_be_prefix ? ReportFormat::fragmented : ReportFormat::extended;
-  if (format == ReportFormat::fragmented && interest.must_be_fresh) format = ReportFormat::full;
+  if (format == ReportFormat::fragmented && interest.must_be_fresh)
+    format = interest.hop_limit ? ReportFormat::full : ReportFormat::with_cpu;
   const auto encode_content = [&] {
     return encode_report({report, identity_.certificate->packet}, format);
   };

@@ -23,6 +23,7 @@ class TelemetryService {
  private:
   void on_datagram_received(NodeId source, ByteSpan body);
   void on_interest_received(NodeId source, const ndn::Interest& interest);
+  void answer_hop_query(NodeId source, const HopQuery& query);
   void check_for_changes();
   void send_reports();
   /// Returns a Data packet that fits in one datagram, unless the names and the certificate leave
@@ -39,6 +40,7 @@ class TelemetryService {
   ChangeNotifier notifier_;
   Collector collector_;
   std::vector<std::pair<NodeId, ndn::Interest>> pending_interests_;
+  TokenBucket hop_replies_{50ms, 20};
   Timer report_timer_{node_.get_environment().scheduler, [this] { send_reports(); }};
   Timer sample_timer_;
 };

@@ -122,6 +122,34 @@ TEST_F(TelemetryServiceTest, AReportFromAnEarlierVisitIsStale) {
   EXPECT_TRUE(watch_pole(get_identity(3), 2s).has_current_report());
 }
 
+TEST_F(TelemetryServiceTest, TracesAFeedFromADistantPoleAndNamesANodeThatDoesNotAnswer) {
+  const auto feed = mesh.start_publication(0, "/site/live", StreamKind::live);
+  run_feed(*feed, 3);
+  const auto trace_feed = [&] {
+    mesh.run_for(3s);
+    std::optional<PathDiagnosis> diagnosis;
+    mesh.run_until([&] {
+      diagnosis = services[1]
+                      ->get_collector()
+                      .poll_path(*ndn::Name::parse_uri("/site/live"), get_identity(3).get_id())
+                      .value();
+      return diagnosis.has_value();
+    });
+    return diagnosis.value();
+  };
+  const PathDiagnosis diagnosis = trace_feed();
+  EXPECT_EQ(diagnosis.cause, LimitCause::unwatched);
+  ASSERT_EQ(diagnosis.path.size(), 4);
+  for (const int index : {0, 1, 2, 3})
+    EXPECT_EQ(diagnosis.path[3 - index].id, get_identity(index).get_id());
+
+  mesh.get_node(2).get_router().set_datagram_handler(DatagramPort::telemetry,
+                                                     [](NodeId, ByteSpan) {});
+  const PathDiagnosis incomplete = trace_feed();
+  EXPECT_EQ(incomplete.cause, LimitCause::no_answer);
+  EXPECT_EQ(incomplete.sender, get_identity(2).get_id());
+}
+
 TEST_F(TelemetryServiceTest, ASourceIsLostIfItsCameraRestartsWithoutIt) {
   auto feed = mesh.start_publication(0, "/site/live", StreamKind::live);
   EXPECT_TRUE(run_feed(*feed, 5).empty());

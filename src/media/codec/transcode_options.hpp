@@ -1,5 +1,6 @@
 #pragma once
 
+#include "content/feed_delay.hpp"
 #include "media/codec/input.hpp"
 #include "media/codec/ladder.hpp"
 
@@ -37,6 +38,7 @@ struct SegmentTiming {
   Duration encoded_time{};
   /// The feed was showing the slate when this segment was complete.
   bool is_source_lost = false;
+  SignalLoss signal_loss{};
 };
 
 struct EncodedSegment {

@@ -2,6 +2,7 @@
 
 #include "content/part_stream.hpp"
 #include "media/codec/segment_encoder.hpp"
+#include "media/codec/signal_meter.hpp"
 #include "media/codec/timeline.hpp"
 
 namespace ridgecast::media {
@@ -148,6 +149,7 @@ class Transcoder::Pipeline {
       if (!is_connected) end_run(timeline);
       is_source_lost_ = true;
       timeline.fill_outage(frame_count);
+      signal_meter_ = {};
     }
     return !has_frame;
   }
@@ -164,12 +166,14 @@ class Transcoder::Pipeline {
       std::this_thread::sleep_for(arrival_time_ - get_monotonic_time());
     }
     encoder_.write_picture(picture);
+    signal_meter_.add_picture(picture);
     ++frame_count_;
     record_complete_segments();
   }
 
   void write_samples(std::span<const StereoSample> samples) {
     encoder_.write_samples(samples);
+    if (is_audio_expected_) signal_meter_.add_samples(samples);
     sample_count_ += std::ssize(samples);
     record_complete_segments();
   }
@@ -191,7 +195,8 @@ class Transcoder::Pipeline {
                    .track_delay = track_delay,
                    .arrival_time = arrival_time_,
                    .encoded_time = get_monotonic_time(),
-                   .is_source_lost = is_source_lost_});
+                   .is_source_lost = is_source_lost_,
+                   .signal_loss = signal_meter_.get_loss()});
     segment_end_index_ += kFramesPerSegment;
   }
 
@@ -209,6 +214,7 @@ class Transcoder::Pipeline {
   Duration arrival_time_{};
   bool is_audio_expected_ = false;
   bool is_source_lost_ = false;
+  SignalMeter signal_meter_;
   /// What the encoder has been given.
   std::int64_t frame_count_ = 0;
   std::int64_t sample_count_ = 0;

@@ -11,7 +11,7 @@ FeedDelay compute_feed_delay(const SegmentTiming& timing, Duration now) {
        {timing.encoded_time - timing.arrival_time, DelayCause::encoder},
        {now - timing.encoded_time, DelayCause::daemon}}};
   return {timing.source_delay + timing.track_delay + now - timing.arrival_time,
-          std::ranges::max(stages, {}, &FeedDelay::duration).cause};
+          std::ranges::max(stages, {}, &FeedDelay::duration).cause, timing.signal_loss};
 }
 
 std::optional<std::string> DelayReporter::record_delay(const FeedDelay& delay) {

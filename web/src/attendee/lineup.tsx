@@ -24,6 +24,7 @@ interface Lineup {
   festival: string;
   time_zone: string;
   logo?: string;
+  is_logo_large?: true;
   stages: Stage[];
 }
 

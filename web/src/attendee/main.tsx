@@ -3,6 +3,7 @@ import { render } from "preact";
 import { getChannel } from "../channel/channel";
 import { Header } from "../common/header";
 import { useObservable } from "../common/observable";
+import { settings, updateSettings } from "../common/settings";
 import { startSharing } from "../copies/copy_sharing";
 import { canDecodeNatively } from "../playback/decoder_probe";
 import { Announcements } from "../player/announcements";
@@ -12,12 +13,12 @@ import { followLineup, NowAndNext, upcomingLineup } from "./lineup";
 import { SharingSwitch } from "./saved_videos";
 import "./attendee.css";
 
-/** As with thumbnails, none is downloaded while a video is open. */
+/** As with thumbnails, none is downloaded while a video is open. A large one waits for the first video. */
 let logo: string | undefined;
 
 function AttendeePage({ name, startPosition }: { name?: string; startPosition?: number }) {
   const lineup = useObservable(upcomingLineup);
-  if (!name) logo = lineup?.logo;
+  if (!name && (!lineup?.is_logo_large || settings.value.hasWatched)) logo = lineup?.logo;
   return (
     <div class={name && "watching"}>
       <Header title={lineup?.festival} logo={logo}>
@@ -44,6 +45,7 @@ function AttendeePage({ name, startPosition }: { name?: string; startPosition?: 
 /** The URL fragment is the NDN name to play, and a query: `t=SECONDS`, or what a sharing app adds. */
 function renderPage(): void {
   const name = location.hash.startsWith("#/") ? location.hash.slice(1).split("?")[0] : undefined;
+  if (name) updateSettings({ hasWatched: true });
   const time = /[?&]t=(\d{1,7})(&|$)/.exec(location.hash)?.[1];
   render(
     <AttendeePage

@@ -38,6 +38,7 @@ export class Channel {
   readonly catalog = new Observable<CatalogMessage | undefined>(undefined);
   readonly announcements = new Observable<Announcement[]>([]);
   readonly offer = new Observable<Offer | undefined>(undefined);
+  readonly poleName = new Observable("");
   readonly isReachable = new Observable(true);
   /** Rises with each connection, which may lead to another pole. */
   readonly connectionCount = new Observable(0);
@@ -193,6 +194,7 @@ export class Channel {
     if (message.type === "receipt") this.#socket?.send(JSON.stringify(message));
     if (message.type === "catalog") this.catalog.value = message;
     if (message.type === "announcements") this.announcements.value = message.announcements;
+    if (message.type === "pole") this.poleName.value = message.name;
     if (message.type === "offer") this.offer.value = message.offer;
     if (message.type === "stream" || message.type === "segment") assembler.addHeader(message);
     if (message.type === "end") this.#findSubscriber(message)?.onEnd(message);

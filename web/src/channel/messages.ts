@@ -98,5 +98,6 @@ export type PoleMessage =
   | PlaybackMessage
   | CatalogMessage
   | { type: "announcements"; announcements: Announcement[] }
+  | { type: "pole"; name: string }
   | { type: "offer"; offer?: Offer }
   | { type: "pong" | "receipt" };

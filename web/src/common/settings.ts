@@ -7,6 +7,7 @@ const DEFAULT_SETTINGS = {
   isSoundOnly: false,
   areCaptionsOn: false,
   isSharingAllowed: true,
+  hasWatched: false,
 };
 
 type Settings = typeof DEFAULT_SETTINGS;

@@ -10,6 +10,7 @@ import { ScreenList } from "../crew/screen_list";
 import { AUDIENCE_METRICS } from "./audience_metrics";
 import { AudiencePanel } from "./audience_panel";
 import { AlertList, FeedMonitor, PoleDetails } from "./panels";
+import { PathPanel, type PathDiagnosis } from "./path_panel";
 import { createSiteFetcher, getCurrentReport, markSiteStale, type Site } from "./site";
 import { ValleyMap } from "./valley_map";
 import "./operator.css";
@@ -87,6 +88,7 @@ function Dashboard({ token }: { token: string }) {
   const { value, error } = usePolling(fetchSite, REFRESH_INTERVAL_MS, []);
   const [chosenId, setChosenId] = useState<string>();
   const [tab, setTab] = useState<(typeof TABS)[number]>("Alerts");
+  const [diagnosis, setDiagnosis] = useState<PathDiagnosis>();
   const ageSeconds = useSiteAge(value);
   // The panels share one scroll position, which would leave a pole's buttons in view without its name.
   const aside = useRef<HTMLElement>(null);
@@ -122,7 +124,12 @@ function Dashboard({ token }: { token: string }) {
       )}
       {site && (
         <main class={`dashboard ${isOffline ? "offline" : ""}`} data-tab={tab}>
-          <ValleyMap site={site} selectedId={node?.id} onSelect={showDetails} />
+          <ValleyMap
+            site={site}
+            selectedId={node?.id}
+            onSelect={showDetails}
+            diagnosis={diagnosis}
+          />
           <nav class="toolbar tabs">
             {TABS.map((name) => (
               <button class="button" aria-pressed={name === tab} onClick={() => setTab(name)}>
@@ -136,6 +143,7 @@ function Dashboard({ token }: { token: string }) {
             isOffline={isOffline}
             selectedId={node?.id}
             onSelect={setChosenId}
+            token={token}
           />
           <aside ref={aside}>
             <AudiencePanel site={site} />
@@ -145,6 +153,9 @@ function Dashboard({ token }: { token: string }) {
                 isCamera={site.cameras.includes(node)}
                 faultToken={site.can_inject_faults ? token : undefined}
               />
+            )}
+            {node && site.poles.includes(node) && (
+              <PathPanel site={site} pole={node} token={token} onDiagnosis={setDiagnosis} />
             )}
             <Screens isOffline={isOffline} />
             <FeedMonitor shouldAutoplay={site.can_inject_faults} />

@@ -3,6 +3,7 @@ import { fetchCatalog } from "../common/api";
 import { formatDuration, formatTitle } from "../common/format";
 import { usePolling } from "../common/use_polling";
 import { Player } from "../player/player";
+import { AlertLog } from "./alert_log";
 import { METRIC_NAMES, readPoleMetric } from "./pole_metrics";
 import {
   countUnknownPoles,
@@ -39,7 +40,8 @@ export function AlertList({
   isOffline,
   selectedId,
   onSelect,
-}: SelectionProps & { isOffline: boolean }) {
+  token,
+}: SelectionProps & { isOffline: boolean; token: string }) {
   const names = new Map(
     [...site.poles, ...site.cameras].map((pole) => [pole.id, getPoleName(pole)]),
   );
@@ -58,6 +60,7 @@ export function AlertList({
           <strong>{names.get(pole)}</strong> {message}
         </button>
       ))}
+      <AlertLog token={token} />
     </section>
   );
 }

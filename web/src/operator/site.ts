@@ -80,6 +80,10 @@ function createHeaders(token: string): HeadersInit {
   return { Authorization: `Bearer ${token}` };
 }
 
+export function fetchOperatorJson<T>(token: string, path: string): Promise<T> {
+  return fetchJson<T>(`/api/operator/${path}`, { headers: createHeaders(token) });
+}
+
 /** Returns a function that fetches the site. It downloads only the reports that are new to it. */
 export function createSiteFetcher(token: string): () => Promise<Site> {
   const reports = new Map<string, PoleReport>();
@@ -92,9 +96,7 @@ export function createSiteFetcher(token: string): () => Promise<Site> {
     const requestedAt = Date.now();
     const maxAge = Math.ceil(Math.abs(requestedAt - previousRequestAt) / 1000) + AGE_MARGIN_SECONDS;
     const query = maxAge < MAX_INCREMENT_SECONDS ? `?max_report_age=${maxAge}` : "";
-    const site = await fetchJson<Site>(`/api/operator/site${query}`, {
-      headers: createHeaders(token),
-    });
+    const site = await fetchOperatorJson<Site>(token, `site${query}`);
     previousRequestAt = requestedAt;
     return {
       ...site,

@@ -1,6 +1,7 @@
 import { useLayoutEffect, useMemo, useRef, useState } from "preact/hooks";
 import type { Reading } from "./audience_metrics";
 import { layOutSite, POLE_SPACING } from "./map_layout";
+import type { PathDiagnosis } from "./path_panel";
 import { layOutLabels, PoleLabel } from "./pole_label";
 import { METRIC_NAMES, readPoleMetric, type MetricName } from "./pole_metrics";
 import { PoleSearch } from "./pole_search";
@@ -41,6 +42,34 @@ function Links({ nodes, positions }: { nodes: Pole[]; positions: Map<string, Pos
   );
 }
 
+/** The path of the traced feed. Its limiting hop is dashed, and a limiting node has a ring. */
+function TracedPath({
+  diagnosis,
+  positions,
+}: {
+  diagnosis: PathDiagnosis;
+  positions: Map<string, Position>;
+}) {
+  const formatPoints = (ids: (string | null)[]) =>
+    ids
+      .flatMap((id) => positions.get(id ?? "") ?? [])
+      .map(({ x, y }) => `${x},${y}`)
+      .join(" ");
+  const node = diagnosis.receiver ? undefined : positions.get(diagnosis.sender ?? "");
+  return (
+    <>
+      <polyline class="traced" points={formatPoints(diagnosis.path.map(({ id }) => id))} />
+      {diagnosis.receiver && (
+        <polyline
+          class="traced limiting"
+          points={formatPoints([diagnosis.sender, diagnosis.receiver])}
+        />
+      )}
+      {node && <circle class="traced limiting" cx={node.x} cy={node.y} r="42" />}
+    </>
+  );
+}
+
 interface PoleMarkerProps {
   state: PoleState;
   reading: Reading | null;
@@ -69,7 +98,12 @@ function PoleMarker({ state, reading, isOverview }: PoleMarkerProps) {
   );
 }
 
-export function ValleyMap({ site, selectedId, onSelect }: SelectionProps) {
+export function ValleyMap({
+  site,
+  selectedId,
+  onSelect,
+  diagnosis,
+}: SelectionProps & { diagnosis?: PathDiagnosis }) {
   const [metric, setMetric] = useState<MetricName>("Good sessions");
   // Each zoom is a new object, so a search centres its result even if the scale stays the same.
   const [zoom, setZoom] = useState({ scale: 0 });
@@ -186,6 +220,7 @@ export function ValleyMap({ site, selectedId, onSelect }: SelectionProps) {
           height={Math.floor(height)}
         >
           <Links nodes={[...site.poles, ...site.cameras]} positions={positions} />
+          {diagnosis && <TracedPath diagnosis={diagnosis} positions={positions} />}
           {site.poles.map((pole) => renderNode(pole, false))}
           {site.cameras.map((camera) => renderNode(camera, true))}
           {unplacedOrigin && (

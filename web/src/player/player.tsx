@@ -37,6 +37,7 @@ function Caption({ status, name }: Playback & { name: string }) {
   const stream =
     status.stream ??
     catalog?.stages.streams.concat(catalog.replays.streams).find((entry) => entry.name === name);
+  const poleName = useObservable(getChannel().poleName);
   const title = stream && formatTitle(stream);
   // The page's title is the festival's name.
   useEffect(() => {
@@ -53,6 +54,7 @@ function Caption({ status, name }: Playback & { name: string }) {
       <div class="options">
         <SettingButton name="isSoundOnly" label="Sound only" />
         {status.caption !== undefined && <SettingButton name="areCaptionsOn" label="Captions" />}
+        {poleName && <span class="secondary pole-name">Pole: {poleName}</span>}
       </div>
     </>
   );
