@@ -17,7 +17,10 @@ struct RunMeshOptions : CommonOptions {
 std::optional<bool> query_majority(const RunMeshOptions& options) {
   if (options.min_route_count == 0) return std::nullopt;
   try {
-    const nlohmann::json routes = control::Client(options.socket_path).get_status().at("routes");
+    const nlohmann::json status = control::Client(options.socket_path).get_status();
+    // Most poles may be asleep, and a scan would interrupt the routes that remain.
+    if (status.value("is_night", false)) return std::nullopt;
+    const nlohmann::json& routes = status.at("routes");
     return std::count_if(routes.begin(), routes.end(), [](const nlohmann::json& route) {
              return route.at("is_pole") == true;
            }) >= options.min_route_count;

@@ -109,16 +109,6 @@ std::pair<Json, std::string> describe_lineup(const Lineup& lineup,
                       sets.size(), lineup.stages.size(), lineup.time_zone)};
 }
 
-/// Returns no records if the site's document already has `content`.
-std::vector<Buffer> sign_site_document(RecordSession& session, ShowKind kind, ByteSpan content) {
-  const ShowDocument current = fetch_site_document(session.client, kind);
-  if (std::ranges::equal(current.content, content)) return {};
-  const ndn::Name site_prefix = get_content_name(session.signer.certificate->prefix);
-  return get_or_throw(sign_show_document(
-      kind, site_prefix, choose_show_sequence({&current, 1}, site_prefix, read_wall_clock()),
-      content, session.signer));
-}
-
 /// Applies `options` to the line-up in force.
 Lineup read_lineup(const LineupImportOptions& options, Lineup lineup) {
   lineup.festival = options.festival.value_or(lineup.festival);

@@ -17,6 +17,7 @@ int main(int argc, char** argv) {
   add_announce_command(app);
   add_safety_command(app);
   add_lineup_command(app);
+  add_night_command(app);
   add_withdraw_command(app);
   add_restore_command(app);
   add_revoke_command(app);

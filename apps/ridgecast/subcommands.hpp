@@ -18,6 +18,7 @@ void add_key_command(CLI::App& app);
 void add_enrol_command(CLI::App& app);
 void add_restream_command(CLI::App& app);
 void add_lineup_command(CLI::App& app);
+void add_night_command(CLI::App& app);
 void add_provision_command(CLI::App& app);
 void add_fleet_command(CLI::App& app);
 void add_simulate_command(CLI::App& app);

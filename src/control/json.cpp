@@ -56,8 +56,8 @@ BOOST_DESCRIBE_STRUCT(NodeStatus::Face, (),
                       (properties, busy_time, attempt_count, failure_count, capture_rate,
                        min_link_mbps, dtim_period, last_beacon_time))
 BOOST_DESCRIBE_STRUCT(NodeStatus, (),
-                      (role, id, label, site_prefix, site_time, is_ready, battery_level, faces,
-                       neighbors, routes, usage, pending_limit, cache_limit_bytes,
+                      (role, id, label, site_prefix, site_time, is_ready, is_night, battery_level,
+                       faces, neighbors, routes, usage, pending_limit, cache_limit_bytes,
                        custody_used_bytes, custody_limit_bytes, publications, drops, counters))
 
 namespace {

@@ -299,10 +299,13 @@ void RequestHandler::list_announcements(Message& /*request*/) {
 void RequestHandler::get_site_document(Message& request) {
   if (node_.get_config().role == NodeRole::phone)
     throw_invalid_input("a phone holds no line-up; connect to a pole or a publisher");
-  const ShowDocument document = find_site_document(
-      get_ready_directory(), request.header.at("is_logo") ? ShowKind::logo : ShowKind::lineup);
+  ShowKind kind = request.header.at("is_logo") ? ShowKind::logo : ShowKind::lineup;
+  if (request.header.value("is_night", false)) kind = ShowKind::night;
+  const ShowDocument document = find_site_document(get_ready_directory(), kind);
   const std::vector<Bytes> attachments{{document.content.begin(), document.content.end()}};
-  send_result({{"subject", document.subject}, {"sequence", document.sequence}}, attachments);
+  send_result(
+      {{"subject", document.subject}, {"sequence", document.sequence}, {"age", document.age}},
+      attachments);
 }
 
 void RequestHandler::get_first_segment(Message& request) {

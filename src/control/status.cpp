@@ -1,6 +1,7 @@
 #include "control/status.hpp"
 
 #include "link/link_layer.hpp"
+#include "night/sleep_controller.hpp"
 
 namespace ridgecast {
 namespace {
@@ -33,6 +34,7 @@ NodeStatus collect_status(Node& node) {
       .site_prefix = config.site_certificate->prefix,
       .site_time = node.get_trust_store().get_site_time(),
       .is_ready = node.get_directory().is_ready(),
+      .is_night = node.get_config().identity && node.get_sleep_controller().is_night(),
       .battery_level = node.get_battery_level(),
       .neighbors = node.get_router().list_neighbors(),
       .routes = node.get_router().list_routes(),

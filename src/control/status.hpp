@@ -28,6 +28,8 @@ struct NodeStatus {
   ndn::Name site_prefix;
   SiteTime site_time{};
   bool is_ready = false;
+  /// Poles may be asleep; see docs/night.md.
+  bool is_night = false;
   std::optional<double> battery_level;
   std::vector<Face> faces;
   std::vector<NeighborInfo> neighbors;

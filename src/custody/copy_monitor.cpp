@@ -41,6 +41,12 @@ CopyMonitor::CopyMonitor(const CustodyContext& context, Ledger& ledger, Replicat
       timer_(context.environment.scheduler, [this] { start_due_count(); }) {
   for (const StreamId stream : degraded_.list_streams()) update_obligations(stream, {});
   replicator.set_holder_listener([this] { schedule_all_counts(); });
+  context.routes.sleep_roster.add_listener([this](NodeId pole) {
+    if (!replicator_.get_peers().is_holder(pole)) return;
+    ++sleep_count_;
+    for (const StreamId stream : released_.list_streams()) outdated_streams_.insert(stream);
+    schedule_all_counts();
+  });
 }
 
 void CopyMonitor::schedule_count(StreamId stream) {
@@ -72,6 +78,7 @@ void CopyMonitor::discard_count(SegmentKey key) {
 void CopyMonitor::erase_stream(StreamId stream) {
   degraded_.erase_stream(stream);
   streams_.erase(stream);
+  outdated_streams_.erase(stream);
 }
 
 bool CopyMonitor::has_pole_in_reach() const {
@@ -87,7 +94,10 @@ void CopyMonitor::start_due_count() {
     // A publisher that is out of range must not conclude that its poles have lost anything.
     if (!has_pole_in_reach()) return timer_.start_after(kRecountIntervalPerStream);
     state.due_at = TimePoint::max();
-    if (released_.get_segments(id).empty()) continue;
+    if (released_.get_segments(id).empty()) {
+      outdated_streams_.erase(id);
+      continue;
+    }
     const auto stream = context_.directory.find_stream(id);
     stream ? start_count(*stream, /*is_site_wide=*/false) : schedule_retry(id);
   }
@@ -99,6 +109,10 @@ void CopyMonitor::start_count(StreamPtr stream, bool is_site_wide) {
   if (context_.identity.certificate->role == KeyRole::pole)
     request.nodes.insert(context_.identity.get_id());
   for (const RouteInfo& route : context_.routes.list_routes()) {
+    // The route to a sleeping pole lasts for some seconds.
+    if (replicator_.get_peers().is_unresponsive(route.destination) &&
+        context_.environment.now() < context_.routes.sleep_roster.get_wake_time(route.destination))
+      continue;
     if (route.is_pole && (is_site_wide || replicator_.get_peers().is_holder(route.destination)))
       request.nodes.insert(route.destination);
   }
@@ -111,8 +125,8 @@ void CopyMonitor::start_count(StreamPtr stream, bool is_site_wide) {
     context_.datagrams.send_datagram(pole, DatagramPort::custodian, encode_inventory_query(query));
   };
   SegmentSet segments = released_.get_segments(stream->id);
-  request.on_done = [this, count = Count{std::move(stream), std::move(segments), is_site_wide}](
-                        const InventoryCollector&) {
+  request.on_done = [this, count = Count{std::move(stream), std::move(segments), is_site_wide,
+                                         sleep_count_}](const InventoryCollector&) {
     timer_.start_after(0s);
     finish_count(count, *std::exchange(collector_, nullptr));
   };
@@ -150,6 +164,7 @@ void CopyMonitor::finish_count(const Count& count, const InventoryCollector& col
   };
   degraded_.set_segments(
       id, (degraded_.get_segments(id) & unconfirmed) + select_below(kCustodyCopyCount));
+  if (count.sleep_count == sleep_count_) outdated_streams_.erase(id);
   StreamState& state = streams_[id];
   state.min_copy_count = 0;
   while (

@@ -28,6 +28,8 @@ class CopyMonitor {
   SegmentSet list_lost_segments(StreamId stream) const;
   /// Returns the fewest copies of a degraded segment; 0 if not counted since this node started.
   unsigned get_min_copy_count(StreamId stream) const;
+  /// Returns true from a holder's notice of its sleep until `stream` has been counted without it.
+  bool is_count_outdated(StreamId stream) const { return outdated_streams_.contains(stream); }
 
  private:
   struct StreamState {
@@ -43,6 +45,7 @@ class CopyMonitor {
     /// Those that were released when it began.
     SegmentSet segments;
     bool is_site_wide = false;
+    unsigned sleep_count = 0;
   };
 
   bool has_pole_in_reach() const;
@@ -60,6 +63,9 @@ class CopyMonitor {
   /// It is durable, so that a restart out of range does not make a publication safe again.
   SegmentSetTable degraded_;
   std::map<StreamId, StreamState> streams_;
+  /// How many times a holder has announced a sleep.
+  unsigned sleep_count_ = 0;
+  std::set<StreamId> outdated_streams_;
   std::unique_ptr<InventoryCollector> collector_;
   TimePoint next_site_wide_at_ = TimePoint::min();
   Timer timer_;

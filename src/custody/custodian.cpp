@@ -47,6 +47,29 @@ class PoleCustodian final : public Custodian {
     distant_copies_.set_battery_low(is_low);
   }
 
+  std::vector<std::vector<NodeId>> list_holder_groups() const override {
+    std::set<std::vector<NodeId>> groups;
+    for (const auto& [key, obligation] : ledger_.get_obligations()) {
+      std::vector<NodeId> group;
+      for (const Copy& copy : obligation.copies) {
+        if (replicator_.get_peers().count_valid_layers(obligation, copy) >= obligation.layer_count)
+          group.push_back(copy.pole);
+      }
+      std::ranges::sort(group);
+      groups.insert(std::move(group));
+    }
+    return {groups.begin(), groups.end()};
+  }
+
+  std::set<NodeId> list_publishers() const override {
+    std::set<NodeId> publishers;
+    for (const StreamId id : ledger_.list_streams()) {
+      if (const auto stream = context_.directory.find_stored_stream(id))
+        publishers.insert((*stream)->origin);
+    }
+    return publishers;
+  }
+
  private:
   SegmentKey resolve_key(SegmentKey key) const {
     if (key.segment != kAnySegment) return key;

@@ -65,7 +65,7 @@ Duration PeerTable::get_offer_interval(NodeId pole, Duration min_interval) const
 void PeerTable::record_offer(NodeId pole, bool is_transfer, Duration interval) {
   const TimePoint now = context_.environment.now();
   Peer& peer = get_or_add_peer(pole);
-  record_unanswered_offer(peer, interval);
+  record_unanswered_offer(pole, interval);
   peer.offer_interval = interval;
   peer.next_offer_at = now + apply_backoff(interval, ++peer.unproductive_count);
   peer.has_transfer = is_transfer;
@@ -89,7 +89,13 @@ void PeerTable::record_refusal(Peer& peer, bool has_failed) {
   peer.is_retried = false;
 }
 
-void PeerTable::record_unanswered_offer(Peer& peer, Duration interval) {
+void PeerTable::record_sleep(NodeId pole) {
+  if (is_holder(pole) && !std::exchange(get_or_add_peer(pole).is_unresponsive, true))
+    has_holder_changed_ = true;
+}
+
+void PeerTable::record_unanswered_offer(NodeId pole, Duration interval) {
+  Peer& peer = get_or_add_peer(pole);
   const TimePoint now = context_.environment.now();
   if (peer.unanswered_count++ == 0) peer.first_unanswered_at = now;
   const Duration silence = now - peer.first_unanswered_at;
@@ -105,7 +111,7 @@ void PeerTable::record_unanswered_offer(Peer& peer, Duration interval) {
     has_holder_changed_ |= peer.is_holder;
   }
   if (now > silent_since + kLossTimeout && peer.unanswered_count > kLostOfferCount &&
-      !peer.is_lost) {
+      !peer.is_lost && !context_.routes.sleep_roster.is_silence_expected(pole, now)) {
     peer.is_lost = has_validity_changed_ = true;
   }
 }

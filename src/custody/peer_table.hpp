@@ -28,6 +28,8 @@ class PeerTable {
   void record_receipt(NodeId pole, const Receipt& receipt);
   /// Records that `pole` has acknowledged a further layer.
   void record_progress(NodeId pole);
+  /// Makes `pole` unresponsive until its next receipt. It is not lost before it is overdue.
+  void record_sleep(NodeId pole);
   /// Makes `pole` a holder, which is probed.
   void watch_pole(NodeId pole) { get_or_add_peer(pole).is_holder = true; }
   /// Records that this node reaches no pole, so that no pole's silence so far is a sign of its
@@ -96,7 +98,7 @@ class PeerTable {
 
   Peer& get_or_add_peer(NodeId pole);
   const Peer& get_peer(NodeId pole) const;
-  void record_unanswered_offer(Peer& peer, Duration interval);
+  void record_unanswered_offer(NodeId pole, Duration interval);
   void record_refusal(Peer& peer, bool has_failed);
   void rank_poles();
 

@@ -65,6 +65,10 @@ Replicator::Replicator(const CustodyContext& context, Ledger& ledger, bool is_cu
     }
   }
   ledger.set_resume_listener(std::bind_front(&Replicator::review_obligation, this));
+  context.routes.sleep_roster.add_listener([this](NodeId pole) {
+    peers_.record_sleep(pole);
+    apply_peer_changes();
+  });
   review_all_obligations();
   probe_timer_.start_after(kProbeInterval);
 }

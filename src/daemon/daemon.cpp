@@ -7,6 +7,7 @@
 
 #include "daemon/fleet_service.hpp"
 #include "daemon/ndn_socket.hpp"
+#include "daemon/radio_switch.hpp"
 #include "daemon/service_probe.hpp"
 #include "daemon/site_binding.hpp"
 #include "gateway/http/tls_certificates.hpp"
@@ -72,6 +73,15 @@ struct Daemon::Parts {
     node.start_custody();
     if (config.node.identity)
       fleet.emplace(node, release_host, [this] { return service_probe->probe_services(); });
+    if (fleet) {
+      // An operator's map, and the trial of a release, need the radios.
+      node.get_sleep_controller().set_radio_switch(create_radio_switch(config, [this] {
+        const telemetry::ReleaseState state = fleet->get_report().state;
+        return web_services->get_collector().is_collecting() ||
+               state == telemetry::ReleaseState::downloading ||
+               state == telemetry::ReleaseState::switching;
+      }));
+    }
     // Last, so that a client that can connect finds every other service running.
     if (!config.control_socket.empty()) {
       control::MethodTable methods;

@@ -25,7 +25,8 @@ constexpr std::string_view kErasureKeyword = "erasure";
 constexpr std::string_view kAnnouncementKeyword = "announcement";
 constexpr std::string_view kClearanceKeyword = "clearance";
 /// In the order of ShowKind.
-constexpr std::array<std::string_view, 4> kShowKeywords{"offer", "lineup", "logo", "screen"};
+constexpr std::array<std::string_view, 5> kShowKeywords{"offer", "lineup", "logo", "screen",
+                                                        "night"};
 
 /// The entry of a revocation's list that holds Revocation::prerequisite_count. It matches no
 /// record, so the key stays revoked after a rollback to a release that does not know it.

@@ -12,6 +12,7 @@ enum class ShowKind : std::uint8_t {
   lineup,  ///< The subject is the site.
   logo,    ///< The subject is the site.
   screen,  ///< The subject is `<site>/<key identifier of the screen>`.
+  night,   ///< The subject is the site.
 };
 
 /// Leaves room in a record for its name, signature and certificate.

@@ -12,7 +12,7 @@ namespace ridgecast::telemetry {
 
 BOOST_DESCRIBE_STRUCT(PoleStatus, (),
                       (id, label, position, is_local, is_silent, has_route, is_dead, is_cut_off,
-                       is_stale, report, report_age, feeds, key_expires_at))
+                       is_stale, wakes_in, report, report_age, feeds, key_expires_at))
 BOOST_DESCRIBE_STRUCT(StageSummary, (), (name, title, counts))
 BOOST_DESCRIBE_STRUCT(SiteAudience, (), (total, stages))
 BOOST_DESCRIBE_STRUCT(Alert, (), (pole, cause, is_critical, message))

@@ -26,6 +26,7 @@ Labels create_node_labels(const PoleStatus& node, Labels labels = {}) {
 }
 
 std::string_view get_pole_state(const PoleStatus& pole) {
+  if (pole.wakes_in) return "asleep";
   if (pole.is_dead) return "dead";
   if (pole.is_cut_off) return "cut_off";
   return pole.has_current_report() ? "reporting" : "unknown";
@@ -91,7 +92,7 @@ void add_alert_metrics(MetricList& metrics, const std::vector<PoleStatus>& nodes
 void add_site_metrics(MetricList& metrics, telemetry::Collector& collector) {
   const std::vector<PoleStatus> nodes = collector.list_nodes(kCollectionPeriod);
   std::map<std::string_view, unsigned> pole_counts{
-      {"reporting", 0}, {"dead", 0}, {"cut_off", 0}, {"unknown", 0}};
+      {"reporting", 0}, {"dead", 0}, {"cut_off", 0}, {"asleep", 0}, {"unknown", 0}};
   for (const PoleStatus& node : nodes) {
     if (node.is_pole) ++pole_counts[get_pole_state(node)];
     if (node.has_current_report()) add_report_metrics(metrics, node);

@@ -85,6 +85,7 @@ void Face::seal_frame(LinkAddress destination, Frame& frame) {
 }
 
 void Face::transmit_frame(LinkAddress destination, Frame frame) {
+  if (is_muted_) return;
   const LinkAddress address = get_link_address(destination);
   if (is_alias(address)) return environment_.counters.increment("drop.phone_session_evicted");
   seal_frame(destination, frame);

@@ -93,6 +93,8 @@ class Face {
   /// Returns true if `neighbor`, to which this face has recently sent a message, has been heard
   /// since `time`.
   bool was_heard_since(LinkAddress neighbor, TimePoint time) const;
+  /// While `is_muted` is true, no frame reaches the device.
+  void set_muted(bool is_muted) { is_muted_ = is_muted; }
 
  private:
   struct PacketSource final : TrafficSource {
@@ -135,6 +137,7 @@ class Face {
   std::uint64_t next_piece_sequence_;
 
   Timer poll_timer_;
+  bool is_muted_ = false;
 };
 
 }  // namespace ridgecast

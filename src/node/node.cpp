@@ -7,6 +7,7 @@
 #include "custody/segment_store.hpp"
 #include "forwarder/forwarder.hpp"
 #include "link/link_layer.hpp"
+#include "night/sleep_controller.hpp"
 #include "node/cpu_controller.hpp"
 
 namespace ridgecast {
@@ -85,7 +86,27 @@ struct Node::Parts {
     directory->set_route_check([this](NodeId node) {
       return node == config.identity->get_id() || router->find_route(node);
     });
+    sleep_controller.emplace(night::SleepContext{
+        environment, *router, *directory, config.identity->get_id(), config.position,
+        [this] { return battery_level; }, [this] { return is_idle_pole(); },
+        [this] { return custodian->list_holder_groups(); },
+        [this] { return custodian->list_publishers(); },
+        [this](bool is_muted) {
+          for (std::size_t face = 0; face < link.get_face_count(); ++face)
+            link.get_face(face).set_muted(is_muted);
+        }});
     if (!is_custody_deferred) start_custody();
+  }
+
+  bool is_idle_pole() {
+    const TransportUsage usage = transport->get_usage();
+    return custodian && !config.has_fallback_store && directory->is_ready() &&
+           usage.viewer_count == 0 && usage.pending_count == 0 &&
+           sum_stages(audience.count_sessions()).viewer_count == 0 &&
+           announcements.get_current().empty() &&
+           std::ranges::all_of(producer->list_publications(), [](const PublicationStatus& status) {
+             return status.error || status.is_safe_to_leave;
+           });
   }
 
   void start_custody() {
@@ -118,6 +139,7 @@ struct Node::Parts {
   std::unique_ptr<InventoryService> inventory_service;
   std::unique_ptr<Custodian> custodian;
   std::unique_ptr<Producer> producer;
+  std::optional<night::SleepController> sleep_controller;
   std::optional<double> battery_level;
   bool is_battery_low = false;
 };
@@ -137,6 +159,7 @@ void Node::start_custody() {
 }
 
 void Node::on_frame_received(Neighbor sender, const Frame& frame) {
+  if (parts_->sleep_controller && parts_->sleep_controller->is_asleep()) return;
   parts_->link.on_frame_received(sender, frame);
 }
 
@@ -185,6 +208,7 @@ SegmentTransport& Node::get_transport() { return *parts_->transport; }
 cell::Cell* Node::get_cell() { return parts_->cell.get(); }
 LinkLayer& Node::get_link_layer() { return parts_->link; }
 InterestPlane& Node::get_interest_plane() { return *parts_->interest_plane; }
+night::SleepController& Node::get_sleep_controller() { return parts_->sleep_controller.value(); }
 std::optional<double> Node::get_battery_level() const { return parts_->battery_level; }
 bool Node::is_battery_low() const { return parts_->is_battery_low; }
 std::uint64_t Node::get_custody_used_bytes() const {

@@ -14,6 +14,10 @@
 
 namespace ridgecast {
 
+namespace night {
+class SleepController;
+}
+
 struct NodeConfig {
   NodeRole role = NodeRole::phone;
   CertificatePtr site_certificate;
@@ -85,6 +89,8 @@ class Node {
   /// Returns null unless this is a pole with an access radio.
   cell::Cell* get_cell();
   InterestPlane& get_interest_plane();
+  /// The node is not a phone.
+  night::SleepController& get_sleep_controller();
   std::optional<double> get_battery_level() const;
   bool is_battery_low() const;
   std::uint64_t get_custody_used_bytes() const;

@@ -389,6 +389,7 @@ PublicationStatus Handover::get_status(const StreamPtr& stream, SegmentNumber se
   }
   status.is_safe_to_leave = is_finished && status.fully_acknowledged_count == segment_count &&
                             copy_monitor_.list_degraded_segments(stream->id).empty() &&
+                            !copy_monitor_.is_count_outdated(stream->id) &&
                             !revisions_.is_pending(stream->id) && is_playable(stream->id);
   return status;
 }

@@ -2,6 +2,7 @@
 
 #include "base/environment.hpp"
 #include "link/message_authenticator.hpp"
+#include "routing/sleep_roster.hpp"
 #include "security/trust_store.hpp"
 
 namespace ridgecast {
@@ -73,6 +74,7 @@ enum class DatagramPort : std::uint8_t {
   /// The inventories that requests for missing names cause. Its datagrams get only spare airtime.
   coverage,
   distant_copy,
+  night,
 };
 
 /// The authenticated nodes one hop away.
@@ -127,6 +129,8 @@ class RouteView {
   virtual double count_added_links(NodeId /*source*/, std::optional<StreamId> /*stream*/) const {
     return 1;
   }
+
+  SleepRoster sleep_roster;
 };
 
 /// Chooses the neighbour for a request, along stream trees where it can.

@@ -67,7 +67,7 @@ void append_silence_alerts(std::vector<Alert>& alerts, const std::vector<PoleSta
           {node.id, dead_camera, true,
            fmt::format("Camera silent: {} is off the air. Check its power and its link to a pole.",
                        feeds)});
-    } else if (node.is_silent && node.has_route) {
+    } else if (node.is_silent && node.has_route && !node.wakes_in) {
       alerts.push_back({node.id, no_report, node.is_pole,
                         "Has a route but sends no valid report. Check its links and its version."});
     }

@@ -1,5 +1,7 @@
 #include "telemetry/change_notifier.hpp"
 
+#include "telemetry/struct_codec.hpp"
+
 namespace ridgecast::telemetry {
 namespace {
 
@@ -53,7 +55,9 @@ void ChangeNotifier::send_notices(const PoleReport& report) {
       change = std::max(change, ReportChange::load);
     }
     if (known.alerts != current.alerts) change = ReportChange::alerts;
-    if (change != subscriber.change || known.lost_poles != current.lost_poles) {
+    if (change != subscriber.change || known.lost_poles != current.lost_poles ||
+        known.sleeping_poles != current.sleeping_poles) {
+      known.sleeping_poles = current.sleeping_poles;
       subscriber.change = change;
       known.lost_poles = current.lost_poles;
       subscriber.remaining_notice_count = kNoticeCallCount;
@@ -61,6 +65,10 @@ void ChangeNotifier::send_notices(const PoleReport& report) {
     if (subscriber.remaining_notice_count == 0) continue;
     if (--subscriber.remaining_notice_count % 2 != 0) continue;
     environment_.counters.increment("telemetry.notices");
+    if (!current.sleeping_poles.empty()) {
+      datagrams_.send_datagram(collector, DatagramPort::telemetry,
+                               encode_message(MessageType::sleeping_poles, report.sleeping_poles));
+    }
     datagrams_.send_datagram(collector, DatagramPort::telemetry,
                              encode_notice({change, current.lost_poles}));
   }
@@ -69,6 +77,9 @@ void ChangeNotifier::send_notices(const PoleReport& report) {
 ChangeNotifier::Summary ChangeNotifier::summarize_report(const PoleReport& report) const {
   Summary summary{.backbone_percent = report.backbone_sustained_percent};
   if (is_pole_) summary.lost_poles = list_lost_pole_ids(report);
+  for (const SleepingPole& pole : report.sleeping_poles) {
+    if (pole.remaining_seconds > 0) summary.sleeping_poles.push_back(pole.id);
+  }
   for (const Alert& alert : find_report_alerts({}, report)) {
     // Saturation comes and goes with the load, whose changes have a lower urgency.
     if (alert.cause != AlertCause::saturation)

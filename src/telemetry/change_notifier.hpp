@@ -30,6 +30,8 @@ class ChangeNotifier {
   struct Summary {
     std::vector<std::pair<AlertCause, bool>> alerts;  ///< Each with Alert::is_critical.
     std::vector<NodeId> lost_poles;
+    /// Those that have yet to wake.
+    std::vector<NodeId> sleeping_poles;
     std::optional<Percent> backbone_percent;
   };
   struct Subscriber {

@@ -2,6 +2,7 @@
 
 #include "directory/running_feeds.hpp"
 #include "ndn/interest.hpp"
+#include "night/schedule.hpp"
 #include "security/signed_data.hpp"
 
 namespace ridgecast::telemetry {
@@ -73,7 +74,9 @@ std::vector<PoleStatus> Collector::list_nodes(Duration active_period) {
     node.is_silent = !node.has_route || entry.unanswered_count > kMaxUnansweredCount;
     if (node.report) node.report_age = now - entry.received_at;
     node.is_stale = node.is_silent || node.report_age > get_report_lifetime();
-    if (node.has_route || (!node.is_pole && has_expired_key(node))) continue;
+    if (node.is_silent && now < entry.wakes_at + kWakeGracePeriod)
+      node.wakes_in = std::max<Duration>(entry.wakes_at - now, 0s);
+    if (node.has_route || node.wakes_in || (!node.is_pole && has_expired_key(node))) continue;
     const bool is_settled = now >= std::max(entry.last_routed_at + kBatchInterval + kDiagnosisDelay,
                                             started_at_ + kConvergenceTime);
     node.is_dead = node.is_pole ? lost_poles.contains(id)
@@ -105,6 +108,17 @@ Result<std::optional<PathDiagnosis>> Collector::poll_path(const ndn::Name& feed,
 
 SiteTime Collector::estimate_date() const {
   return std::max(trust_.get_site_time(), duration_cast<SiteTime>(environment_.read_wall_clock()));
+}
+
+void Collector::record_sleeping_poles(const std::vector<SleepingPole>& poles) {
+  for (const auto& [id, remaining_seconds] : poles) {
+    const Duration remaining_time = 1s * remaining_seconds;
+    // Without a schedule, no message can hide a dead pole.
+    if (remaining_time > night::kMaxTurnLength || trust_.is_revoked(id) ||
+        find_site_document(directory_, ShowKind::night).sequence == 0)
+      continue;
+    if (Entry* entry = find_or_add_entry(id)) entry->wakes_at = environment_.now() + remaining_time;
+  }
 }
 
 void Collector::on_data_received(NodeId source, const ndn::Data& data) {
@@ -343,6 +357,7 @@ void Collector::accept_report(Entry& entry, const ndn::Data& data) {
   if (!entry.status.is_pole) return;
   entry.lost_poles = list_lost_pole_ids(report);
   add_lost_poles(report);
+  record_sleeping_poles(report.sleeping_poles);
   for (const ExpiredKey& key : report.expired_keys)
     add_expired_publisher(key.id, key.label, SiteTime(key.not_after_seconds), key.age_seconds * 1s);
 }

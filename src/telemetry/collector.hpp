@@ -36,6 +36,9 @@ class Collector {
   Result<std::optional<PathDiagnosis>> poll_path(const ndn::Name& feed, NodeId pole);
   PathTracer& get_path_tracer() { return path_tracer_; }
 
+  bool is_collecting() const { return environment_.now() < active_until_; }
+
+  void record_sleeping_poles(const std::vector<SleepingPole>& poles);
   void on_data_received(NodeId source, const ndn::Data& data);
   void on_fragment_received(NodeId source, ReportFragment fragment);
   void on_notice_received(NodeId source, const ChangeNotice& notice);
@@ -46,6 +49,7 @@ class Collector {
     TimePoint received_at;
     TimePoint last_routed_at = TimePoint::min();
     TimePoint polled_at = TimePoint::min();
+    TimePoint wakes_at = TimePoint::min();
     ReportChange change = ReportChange::none;
     unsigned unanswered_count = 0;
     /// Of the unanswered Interests; a slow path delivers a report after the next Interest.

@@ -63,7 +63,9 @@ void NeighborRoster::on_position_received(NodeId source, const PositionMessage& 
 void NeighborRoster::report_lost_poles(PoleReport& report) const {
   for (const auto& [id, entry] : entries_) {
     if (report.lost_poles.size() >= kMaxReportedLostPoles) return;
-    if (router_.find_route(id) || trust_.is_revoked(id)) continue;
+    if (router_.find_route(id) || trust_.is_revoked(id) ||
+        router_.sleep_roster.is_silence_expected(id, environment_.now()))
+      continue;
     const bool is_labeled = report.lost_poles.size() < kMaxLabeledLostPoles;
     report.lost_poles.push_back(
         {id, entry.label.substr(0, is_labeled ? kMaxReportedLabelSize : 0)});

@@ -53,9 +53,7 @@ Limit assess_node(const PathNode& node) {
 
 Limit assess_link(const PathNode& sender, const PathNode& receiver) {
   const HopReport& link = *receiver.report;
-  const Percent busy =
-      std::max<Percent>(link.upstream_busy_percent,
-                        link.is_upstream_wired ? 0 : sender.report->backbone_busy_percent);
+  const Percent busy = std::max(link.upstream_busy_percent, sender.report->downstream_busy_percent);
   Limit limit{busy, link.is_upstream_wired ? LimitCause::wire : LimitCause::airtime, sender.id,
               receiver.id,
               fmt::format("the hop from {} to {}: ", sender.report->label, link.label)};
@@ -75,8 +73,12 @@ Limit assess_link(const PathNode& sender, const PathNode& receiver) {
 Limit find_greatest_pressure(const std::vector<PathNode>& path, std::size_t feed_layer_count) {
   const HopReport& pole = *path.front().report;
   std::vector<Limit> limits{assess_access(path.front()), assess_node(path.front())};
-  for (std::size_t index = 0; index + 1 < path.size() && pole.layer_count < feed_layer_count &&
-                              path[index].report->layer_count <= pole.layer_count;
+  const auto is_candidate = [&](const HopReport& receiver) {
+    // A refused feed has no ceiling.
+    return pole.viewer_count == 0 ||
+           (pole.layer_count < feed_layer_count && receiver.layer_count <= pole.layer_count);
+  };
+  for (std::size_t index = 0; index + 1 < path.size() && is_candidate(*path[index].report);
        ++index) {
     limits.push_back(assess_link(path[index + 1], path[index]));
     limits.push_back(assess_node(path[index + 1]));
@@ -103,15 +105,20 @@ Limit explain_path(const Stream& feed, const std::vector<PathNode>& path) {
             fmt::format("{} has no route to the camera.", last.report->label)};
   }
   const HopReport& pole = *path.front().report;
-  if (pole.viewer_count == 0)
+  if (pole.viewer_count == 0 && pole.bad_session_count == 0)
     return {0, LimitCause::unwatched, {}, {}, fmt::format("Nobody watches it at {}.", pole.label)};
   const std::uint32_t full_kbps = std::reduce(feed.layer_kbps.begin(), feed.layer_kbps.end());
-  const std::uint32_t mean_kbps = pole.total_kbps / pole.viewer_count;
+  const std::uint32_t mean_kbps = pole.total_kbps / std::max(pole.viewer_count, 1U);
   const std::string summary =
-      fmt::format("Viewers at {} get {} of {} kbps, and the pole {} of {} layers.", pole.label,
-                  mean_kbps, full_kbps, pole.layer_count, feed.layer_kbps.size());
+      pole.viewer_count == 0
+          ? fmt::format("Viewers at {} have been refused or frozen, and none gets video now.",
+                        pole.label)
+          : fmt::format("Viewers at {} get {} of {} kbps, and the pole {} of {} layers.",
+                        pole.label, mean_kbps, full_kbps, pole.layer_count, feed.layer_kbps.size());
   if (10 * mean_kbps >= 9 * full_kbps) return {.text = summary + " Nothing limits them."};
   Limit limit = find_greatest_pressure(path, feed.layer_kbps.size());
+  if (limit.pressure < kMinPressure && pole.viewer_count == 0)
+    return {0, LimitCause::unwatched, {}, {}, summary + " No hop is busy now."};
   if (limit.pressure < kMinPressure) {
     return {0,
             LimitCause::demand,

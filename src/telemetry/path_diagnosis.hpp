@@ -15,7 +15,8 @@ struct HopReport {
   bool is_upstream_wired = false;
   Percent upstream_busy_percent = 0;
   Percent upstream_loss_percent = 0;
-  Percent backbone_busy_percent = 0;
+  /// Of the face towards the next node of the path.
+  Percent downstream_busy_percent = 0;
   Percent access_busy_percent = 0;
   bool has_access_interference = false;
   bool is_cpu_limited = false;
@@ -24,12 +25,14 @@ struct HopReport {
   std::uint32_t viewer_count = 0;
   std::uint32_t total_kbps = 0;
   std::uint32_t all_viewer_count = 0;
+  /// The feed's running and recent sessions that were refused, started slowly or froze.
+  std::uint32_t bad_session_count = 0;
 };
 BOOST_DESCRIBE_STRUCT(HopReport, (),
                       (label, layer_count, upstream, is_upstream_wired, upstream_busy_percent,
-                       upstream_loss_percent, backbone_busy_percent, access_busy_percent,
+                       upstream_loss_percent, downstream_busy_percent, access_busy_percent,
                        has_access_interference, is_cpu_limited, is_battery_low, viewer_count,
-                       total_kbps, all_viewer_count))
+                       total_kbps, all_viewer_count, bad_session_count))
 
 struct PathNode {
   NodeId id{};

@@ -45,9 +45,10 @@ void PathTracer::on_reply_received(NodeId source, HopReply reply) {
 void PathTracer::send_query(Trace& trace) {
   ++trace.query_count;
   if (!repeat_timer_.is_running()) repeat_timer_.start_after(kQueryInterval);
-  datagrams_.send_datagram(
-      trace.path.back().id, DatagramPort::telemetry,
-      encode_message(MessageType::hop_query, HopQuery{trace.feed->id, trace.nonce}));
+  HopQuery query{trace.feed->id, trace.nonce};
+  if (trace.path.size() > 1) query.downstream = trace.path[trace.path.size() - 2].id;
+  datagrams_.send_datagram(trace.path.back().id, DatagramPort::telemetry,
+                           encode_message(MessageType::hop_query, query));
 }
 
 void PathTracer::repeat_queries() {

@@ -8,8 +8,10 @@ namespace ridgecast::telemetry {
 struct HopQuery {
   StreamId feed{};
   std::uint32_t nonce = 0;
+  /// The node to which the receiver sends the feed.
+  std::optional<NodeId> downstream;
 };
-BOOST_DESCRIBE_STRUCT(HopQuery, (), (feed, nonce))
+BOOST_DESCRIBE_STRUCT(HopQuery, (), (feed, nonce, downstream))
 
 struct HopReply {
   std::uint32_t nonce = 0;

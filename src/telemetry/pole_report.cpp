@@ -10,7 +10,7 @@ namespace {
 void visit_report_members(ReportFormat format, const auto& visit) {
   using namespace boost::mp11;
   using AllMembers = Members<PoleReport>;
-  using CpuMembers = mp_take_c<AllMembers, mp_size<AllMembers>::value - 1>;
+  using CpuMembers = mp_take_c<AllMembers, mp_size<AllMembers>::value - 3>;
   using FragmentedMembers = mp_take_c<AllMembers, mp_size<CpuMembers>::value - 1>;
   using ExtendedMembers = mp_take_c<AllMembers, mp_size<FragmentedMembers>::value - 3>;
   using BasicMembers = mp_take_c<AllMembers, mp_size<ExtendedMembers>::value - 2>;
@@ -59,10 +59,10 @@ bool shrink_report(PoleReport& report) {
   return remove_last(report.links, kMaxReportedLinks / 4) ||
          remove_last(report.release.error, kMaxReportedErrorSize / 4) ||
          remove_last(report.feed_delays, 1) || remove_last(report.signal_losses, 1) ||
-         remove_last(report.expired_keys, 0) || remove_last(report.lost_poles, 0) ||
-         remove_last(report.links, 0) || remove_last(report.release.error, 0) ||
-         remove_last(report.feed_delays, 0) || remove_last(report.signal_losses, 0) ||
-         remove_last(report.publishing.lost_feed, 0);
+         remove_last(report.expired_keys, 0) || remove_last(report.sleeping_poles, 0) ||
+         remove_last(report.lost_poles, 0) || remove_last(report.links, 0) ||
+         remove_last(report.release.error, 0) || remove_last(report.feed_delays, 0) ||
+         remove_last(report.signal_losses, 0) || remove_last(report.publishing.lost_feed, 0);
 }
 
 std::vector<Bytes> split_report(ByteSpan packet, std::size_t max_size) {

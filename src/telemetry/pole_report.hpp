@@ -21,6 +21,7 @@ inline constexpr std::size_t kMaxReportedLabelSize = 40;
 inline constexpr std::size_t kMaxReportedErrorSize = 160;
 inline constexpr std::size_t kMaxReportedExpiredKeys = 4;
 inline constexpr std::size_t kMaxReportedFeedDelays = 16;
+inline constexpr std::size_t kMaxReportedSleepingPoles = 16;
 /// How long a publisher stays on the map after its key has expired.
 inline constexpr Duration kExpiredCameraLifetime = 48h;
 
@@ -115,6 +116,16 @@ struct SignalLossReport {
 };
 BOOST_DESCRIBE_STRUCT(SignalLossReport, (), (feed, is_black, is_silent))
 
+/// A pole that the reporting one stands in for.
+struct SleepingPole {
+  NodeId id{};
+  /// Until it wakes; negative afterwards.
+  std::int16_t remaining_seconds = 0;
+
+  bool operator==(const SleepingPole&) const = default;
+};
+BOOST_DESCRIBE_STRUCT(SleepingPole, (), (id, remaining_seconds))
+
 /// For how many of the last 60 seconds a pole's CPU has limited its layers, and its admission.
 struct CpuReport {
   std::uint8_t limited_seconds = 0;
@@ -166,6 +177,9 @@ struct PoleReport {
   CpuReport cpu;
   // ReportFormat::with_cpu ends here.
   std::vector<SignalLossReport> signal_losses;
+  /// At the recent rate of discharge; absent unless the battery is discharging.
+  std::optional<std::uint16_t> battery_minutes_left;
+  std::vector<SleepingPole> sleeping_poles;
 
   bool operator==(const PoleReport&) const = default;
 };
@@ -177,7 +191,7 @@ BOOST_DESCRIBE_STRUCT(PoleReport, (),
                        cache_limit_bytes, custody_used_bytes, custody_limit_bytes,
                        lost_segment_count, links, lost_poles, publishing, release, audience,
                        lost_positions, access_channel_id, expired_keys, feed_delays, cpu,
-                       signal_losses))
+                       signal_losses, battery_minutes_left, sleeping_poles))
 
 /// The content of a report's Data packet. Carrying the signer's certificate costs less airtime than
 /// fetching it would.
@@ -212,7 +226,8 @@ enum class MessageType : std::uint8_t {
   position = 4,
   fragment = 7,
   hop_query = 8,
-  hop_reply = 9
+  hop_reply = 9,
+  sleeping_poles = 10
 };
 
 /// One part of a signed report that exceeds a datagram.

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "link/link_layer.hpp"
+#include "night/sleep_controller.hpp"
 #include "telemetry/radio_diagnosis.hpp"
 
 namespace ridgecast::telemetry {
@@ -53,6 +54,7 @@ PoleSampler::PoleSampler(Node& node, const NeighborRoster& roster, PoleDetails d
 void PoleSampler::record_samples() {
   refusal_totals_.push_back(count_refusals(node_.get_environment().counters));
   cpu_limits_.push_back(node_.get_environment().cpu_limits);
+  discharge_meter_.add_sample(node_.get_environment().now(), node_.get_battery_level());
   PoleReport report;
   sample_radios(report);
   backbone_busy_percents_.push_back(report.backbone_busy_percent);
@@ -83,19 +85,19 @@ PoleReport PoleSampler::sample_pole(const std::vector<StreamPtr>& live_streams) 
   sample_radios(report);
   sample_custody(report);
   sample_links(report);
+  sample_night(report);
   sample_publishing(report.publishing);
   sample_feeds(report);
   sample_layers(report, live_streams);
   return report;
 }
 
-HopReport PoleSampler::sample_hop(const Stream& feed) {
+HopReport PoleSampler::sample_hop(const Stream& feed, std::optional<NodeId> downstream) {
   const PoleReport report = sample_pole({});
   const Identity& identity = *node_.get_config().identity;
   HopReport hop{.label = identity.certificate->label.substr(0, kMaxReportedLabelSize),
                 .layer_count = static_cast<std::uint8_t>(std::min<std::size_t>(
                     node_.get_transport().get_layer_ceiling(feed), feed.layer_kbps.size())),
-                .backbone_busy_percent = report.backbone_busy_percent,
                 .access_busy_percent = report.access_busy_percent,
                 .has_access_interference = has_access_interference(report),
                 .is_cpu_limited = node_.get_environment().cpu_limits.layer_limit <
@@ -106,19 +108,37 @@ HopReport PoleSampler::sample_hop(const Stream& feed) {
     if (stage != audience::compute_stage_id(feed)) continue;
     hop.viewer_count = counts.viewer_count;
     hop.total_kbps = counts.total_kbps;
+    hop.bad_session_count = counts.session_count - counts.good_count;
   }
-  if (feed.origin == identity.get_id()) return hop;
-  const std::optional<Neighbor> parent = node_.get_router().find_tree_parent(feed.id, feed.origin);
+  const std::optional<Neighbor> parent =
+      feed.origin == identity.get_id() ? std::nullopt
+                                       : node_.get_router().find_tree_parent(feed.id, feed.origin);
   for (const NeighborInfo& neighbor : node_.get_router().list_neighbors()) {
+    const FaceId face = neighbor.neighbor.face;
+    // A wire reports no busy time.
+    const ChannelState& channel = node_.get_link_layer().get_channel(face);
+    const Percent busy_percent = to_percent(std::max(channel.busy_ratio, channel.transmit_ratio));
+    if (neighbor.id == downstream)
+      hop.downstream_busy_percent = std::max(hop.downstream_busy_percent, busy_percent);
     if (neighbor.neighbor != parent) continue;
-    const ChannelState& channel = node_.get_link_layer().get_channel(parent->face);
     hop.upstream = neighbor.id;
-    hop.is_upstream_wired = node_.get_link_layer().get_properties(parent->face).is_point_to_point;
-    hop.upstream_busy_percent =
-        to_percent(hop.is_upstream_wired ? channel.recent_busy_ratio : channel.busy_ratio);
+    hop.is_upstream_wired = node_.get_link_layer().get_properties(face).is_point_to_point;
+    hop.upstream_busy_percent = busy_percent;
     hop.upstream_loss_percent = to_percent(neighbor.loss_ratio);
   }
   return hop;
+}
+
+void PoleSampler::sample_night(PoleReport& report) {
+  if (const std::optional<Duration> time_left = discharge_meter_.estimate_time_left())
+    report.battery_minutes_left = std::min<std::int64_t>(*time_left / 1min, UINT16_MAX);
+  const TimePoint now = node_.get_environment().now();
+  for (const NodeId ward : node_.get_sleep_controller().list_wards()) {
+    const TimePoint wakes_at = node_.get_router().sleep_roster.get_wake_time(ward);
+    if (now < wakes_at + kWakeGracePeriod &&
+        report.sleeping_poles.size() < kMaxReportedSleepingPoles)
+      report.sleeping_poles.push_back({ward, static_cast<std::int16_t>((wakes_at - now) / 1s)});
+  }
 }
 
 void PoleSampler::sample_custody(PoleReport& report) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "node/node.hpp"
+#include "telemetry/discharge_meter.hpp"
 #include "telemetry/loss_window.hpp"
 #include "telemetry/neighbor_roster.hpp"
 #include "telemetry/path_diagnosis.hpp"
@@ -25,9 +26,10 @@ class PoleSampler {
   void record_samples();
   bool needs_loss_probes() const { return loss_window_.needs_more_samples(); }
   PoleReport sample_pole(const std::vector<StreamPtr>& live_streams);
-  HopReport sample_hop(const Stream& feed);
+  HopReport sample_hop(const Stream& feed, std::optional<NodeId> downstream);
 
  private:
+  void sample_night(PoleReport& report);
   void sample_custody(PoleReport& report);
   void sample_radios(PoleReport& report);
   void sample_links(PoleReport& report);
@@ -39,6 +41,7 @@ class PoleSampler {
   PoleDetails details_;
   const NeighborRoster& roster_;
   LossWindow loss_window_;
+  DischargeMeter discharge_meter_;
   boost::circular_buffer<Percent> backbone_busy_percents_{3};
   boost::circular_buffer<std::uint64_t> refusal_totals_{60};
   boost::circular_buffer<CpuLimits> cpu_limits_{60};

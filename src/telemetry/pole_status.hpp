@@ -21,6 +21,8 @@ struct PoleStatus {
   bool is_dead = false;
   /// It has no route, and neither have the poles that were its neighbours, so it may be running.
   bool is_cut_off = false;
+  /// Present while it is silent and not overdue from a sleep: the time until it wakes, or 0.
+  std::optional<Duration> wakes_in;
   /// `report` may no longer be true: the node is silent, or the next report is overdue.
   bool is_stale = false;
   std::optional<PoleReport> report;  ///< The newest verified one.

@@ -58,6 +58,9 @@ void TelemetryService::on_datagram_received(NodeId source, ByteSpan body) {
     answer_hop_query(source, *query);
   } else if (auto reply = decode_message<HopReply>(MessageType::hop_reply, body)) {
     collector_.get_path_tracer().on_reply_received(source, std::move(*reply));
+  } else if (const auto poles =
+                 decode_message<std::vector<SleepingPole>>(MessageType::sleeping_poles, body)) {
+    collector_.record_sleeping_poles(*poles);
   } else if (std::ranges::equal(body, kLossProbeRequest)) {
     prober_.start_probes();
   } else {
@@ -87,7 +90,8 @@ void TelemetryService::answer_hop_query(NodeId source, const HopQuery& query) {
     return node_.get_environment().counters.increment("drop.telemetry_hop_query");
   node_.get_router().send_datagram(
       source, DatagramPort::telemetry,
-      encode_message(MessageType::hop_reply, HopReply{query.nonce, sampler_.sample_hop(**feed)}));
+      encode_message(MessageType::hop_reply,
+                     HopReply{query.nonce, sampler_.sample_hop(**feed, query.downstream)}));
 }
 
 void TelemetryService::check_for_changes() {

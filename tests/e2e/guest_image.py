@@ -23,6 +23,7 @@ DATA_PATTERNS = [
     "usr/lib/python3.11/**/*",
     "usr/libexec/coreutils/*",
     "usr/share/dpkg/*",
+    "usr/share/zoneinfo/UTC",
 ]
 MODULES = ["mac80211_hwsim", "bridge", "macvlan", "veth"]
 # The kernel loads these by the name of an algorithm.

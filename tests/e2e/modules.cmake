@@ -6,15 +6,15 @@
 # These run a QEMU guest, or programs with no real-time encoder and no browser.
 set(one_core_modules
     bad_input capture custody export export_repeats export_versions fleet_systemd fleet_wifi
-    interface_loss issued_poles launcher local_site operator_commands overhearing provision
-    provision_crowd provision_repeats provision_wifi radar random_sites retuning roaming run_results
+    interface_loss issued_poles launcher local_site night_radios operator_commands overhearing
+    provision provision_crowd provision_repeats provision_wifi radar random_sites retuning roaming run_results
     safety stolen_pole_certificate stored_archives stored_formats surveys test_runner wifi)
 # These run daemons beside an encoder, or a browser with no video.
 set(two_core_modules
     admission drivers fleet fleet_contents fleet_trials full_disk gateway installation large_map
     large_store lifecycle lossy_chain media_commands media_files media_input_faults media_live
-    media_metadata pending_cap phone_sharing playback_recorder poster real_gateways rolling_restart
-    stock_clients unknown_end uplink valley_map)
+    media_metadata night pending_cap phone_sharing playback_recorder poster real_gateways
+    rolling_restart stock_clients unknown_end uplink valley_map)
 # Any other module gets enough for daemons, a live encoder and browsers that play video.
 set(default_core_count 4)
 

@@ -31,7 +31,9 @@ def test_the_map_and_trace_name_a_slow_link(site: Site, tmp_path: Path) -> None:
         page.wait_for_element("polyline.limiting")
         page.save_screenshot(tmp_path / "path.png")
         arguments = ("trace", FEED, "--pole", last.label)
-        wait_until(lambda: first.run_json(*arguments)["picture"]["cause"] == "wire", "the cause")
+        wait_until(
+            lambda: str(first.run_json(*arguments)["picture"]["cause"]) == "wire", "the cause"
+        )
     assert "picture" in last.run_command("trace", FEED).stdout
     assert "'mast'" in last.run_command("trace", FEED, "--pole", "mast", expected_status=1).stderr
     for query, status in [("pole=mast", 400), (f"pole={16 * '0'}&feed=/hartwell/none", 404)]:

@@ -148,3 +148,20 @@ def test_a_bad_import_names_its_cause_and_changes_nothing(site: Site, tmp_path: 
     assert len(fetch_url(f"{url}/api/lineup").parse_json()["stages"]) == 2
     run_lineup(pole, "clear")
     assert fetch_url(f"{url}/api/lineup").status == 404
+
+
+def test_a_large_logo_is_no_part_of_the_first_page_load(site: Site, tmp_path: Path) -> None:
+    festival = GatewaySite(site)
+    festival.publish_clip()
+    logo_path = tmp_path / "logo.svg"
+    logo_path.write_text((ROOT / "web/src/common/logo.svg").read_text() + 4000 * " ")
+    now = int(time.time())
+    options = ("--time-zone", TIME_ZONE, "--festival", "Hartwell Ridge", "--logo", logo_path)
+    import_sets(festival.crew, [("Opener", now, now + 3600)], *options)
+    with open_page() as page:
+        page.load_url(festival.url)
+        page.wait_for_text("Hartwell Ridge")
+        assert page.evaluate_script("!document.querySelector('img[src*=lineup]')")
+        page.click_element(".replays .card")
+        page.click_element(".brand")
+        page.wait_for_script("document.querySelector('.brand img[src*=lineup]')?.naturalWidth")

@@ -71,10 +71,10 @@ TEST_F(SiteAdviceTest, TheSuggestedPoleServesViewersWhoHadNoPath) {
 TEST(BatteryForecastTest, ADailyDeficitEmptiesTheBatteryInALaterNight) {
   PowerSettings power{
       .panel_w = 60, .battery_wh = 100, .idle_w = 5, .transmit_w = 4, .load_hours = 5};
-  EXPECT_THAT(forecast_battery(power, 0.5), testing::FieldsAre("", 7, 70, 0.3, std::nullopt));
+  EXPECT_THAT(forecast_battery(power, 0.5), testing::FieldsAre("", 7, 70, 0.3, std::nullopt, 0));
   // A day yields 111 Wh and takes 130 Wh, so the dawns have 30, 11 and -8 Wh.
   power.panel_w = 37;
-  EXPECT_THAT(forecast_battery(power, 0.5), testing::FieldsAre("", 7, 70, 0, 3));
+  EXPECT_THAT(forecast_battery(power, 0.5), testing::FieldsAre("", 7, 70, 0, 3, 0));
 }
 
 }  // namespace

@@ -56,6 +56,14 @@ TEST_F(PathDiagnosisTest, ABusyHopThatDeliversMoreLayersIsNotNamed) {
   expect_limit(LimitCause::wire, NodeId{1}, NodeId{0});
 }
 
+TEST_F(PathDiagnosisTest, RefusedViewersAreExplainedByAnyHop) {
+  get_report(0) = {.layer_count = 4};
+  get_report(2).upstream_busy_percent = 95;
+  expect_limit(LimitCause::unwatched);
+  get_report(0).bad_session_count = 1;
+  expect_limit(LimitCause::airtime, NodeId{3}, NodeId{2});
+}
+
 TEST_F(PathDiagnosisTest, AFullPictureHasNoLimit) {
   get_report(0).access_busy_percent = 90;
   get_report(0).total_kbps = 6000;

@@ -22,18 +22,38 @@ read_settings() {
   done <$path
 }
 
-# load_settings INTERFACE also ends this process when the settings change. systemd restarts it.
+# Succeeds while ridgecastd has the radios off. Its file holds the uptime at which they come back.
+is_asleep() {
+  read -r wake_seconds 2>/dev/null </run/ridgecast/radios-off || return 1
+  read -r uptime_seconds _ </proc/uptime
+  [ "$wake_seconds" -gt "${uptime_seconds%.*}" ] 2>/dev/null
+}
+
+# wait_until_awake INTERFACE. The kernel powers a radio down once none of its interfaces is up.
+wait_until_awake() {
+  : >/run/ridgecast-radio-switch
+  is_asleep || return 0
+  for name in "$1-monitor" "$1"; do
+    [ ! -e "/sys/class/net/$name" ] || ip link set "$name" down
+  done
+  echo "$1 is off for the night's turn"
+  while is_asleep; do sleep 2; done
+}
+
+# load_settings INTERFACE also ends this process when the settings change or a sleep begins. systemd
+# restarts it.
 load_settings() {
+  wait_until_awake "$1"
   read_settings "$1"
   [ -n "$settings" ] || exit_with_error "$path has no settings for $1"
   eval "$settings"
   (
     loaded_settings=$settings
-    while [ "$settings" = "$loaded_settings" ]; do
+    while [ "$settings" = "$loaded_settings" ] && ! is_asleep; do
       sleep 2
       read_settings "$1" || true
     done
-    echo "restarting $1, whose settings have changed"
+    is_asleep || echo "restarting $1, whose settings have changed"
     kill $$
   ) &
 }

@@ -1,5 +1,5 @@
 find_package(nlohmann_json REQUIRED)
-ridgecast_add_module(report ridgecast_survey ridgecast_check ridgecast_history nlohmann_json::nlohmann_json)
+ridgecast_add_module(report ridgecast_survey ridgecast_check ridgecast_history ridgecast_night nlohmann_json::nlohmann_json)
 
 # The page's sources become one string in the program, so that a report is self-contained.
 foreach(name report.html report.css elements.js charts.js map.js answers.js sections.js)

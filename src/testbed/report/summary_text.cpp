@@ -61,15 +61,23 @@ std::string format_heading(const Summary& summary) {
 std::string describe_batteries(const Summary& batteries) {
   if (batteries.is_null()) return "not forecast: the scenario has no [power] table";
   const Summary& worst = batteries.front();
+  double saved_wh = 0;
+  for (const Summary& battery : batteries) saved_wh += battery.value("saved_wh", 0.0);
+  const std::string saving = saved_wh > 0
+                                 ? fmt::format("; sleep saves {:.1f} Wh a night on average",
+                                               saved_wh / static_cast<double>(batteries.size()))
+                                 : "";
   if (worst["failing_night"].is_null()) {
     return fmt::format("all last; the lowest charge is {:.0f}%, at {}",
-                       100 * worst["min_charge_ratio"].get<double>(), format_value(worst["pole"]));
+                       100 * worst["min_charge_ratio"].get<double>(), format_value(worst["pole"])) +
+           saving;
   }
   const auto failing_count = std::ranges::count_if(
       batteries, [](const Summary& battery) { return !battery["failing_night"].is_null(); });
   return fmt::format("{} of {} run out; first {}, in night {} (it needs {:.0f} Wh a night)",
                      failing_count, batteries.size(), format_value(worst["pole"]),
-                     format_value(worst["failing_night"]), worst["night_wh"].get<double>());
+                     format_value(worst["failing_night"]), worst["night_wh"].get<double>()) +
+         saving;
 }
 
 std::string describe_failure_points(const Summary& points) {

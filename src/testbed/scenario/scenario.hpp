@@ -113,10 +113,13 @@ struct PowerSettings {
   /// For how long each day has the scenario's load. These hours fall in the night first.
   double load_hours = 12;
   unsigned night_count = 3;
+  /// The consumption with the radios off, and for how long each night poles take turns to sleep.
+  std::optional<double> sleep_w{};
+  std::optional<double> sleep_hours{};
 };
 BOOST_DESCRIBE_STRUCT(PowerSettings, (),
                       (panel_w, battery_wh, idle_w, transmit_w, sun_hours, night_hours, load_hours,
-                       night_count))
+                       night_count, sleep_w, sleep_hours))
 
 /// The keys of a scenario that apply to the whole site.
 struct SiteSettings {

@@ -184,7 +184,7 @@ void parse_media(const TomlValue& table, std::size_t max_layer_count, SiteSettin
 
 PowerSettings parse_power(const TomlValue& table) {
   table.check_keys({"panel_w", "battery_wh", "idle_w", "transmit_w", "sun_hours", "night_hours",
-                    "load_hours", "nights"});
+                    "load_hours", "nights", "sleep_w", "sleep_hours"});
   constexpr NumberRange kPowerRange{0, 1e5};
   constexpr NumberRange kHourRange{0, 24};
   PowerSettings power{.panel_w = table["panel_w"].get_number(kPowerRange),
@@ -195,6 +195,10 @@ PowerSettings parse_power(const TomlValue& table) {
   table["night_hours"].read_number(power.night_hours, kHourRange);
   table["load_hours"].read_number(power.load_hours, kHourRange);
   table["nights"].read_integer(power.night_count, {1, 366});
+  if (table["sleep_w"] || table["sleep_hours"]) {
+    power.sleep_w = table["sleep_w"].get_number({0, power.idle_w});
+    power.sleep_hours = table["sleep_hours"].get_number({0, power.night_hours});
+  }
   if (power.sun_hours + power.night_hours > kHourRange.max) {
     table.throw_error(fmt::format("has sun_hours = {} and night_hours = {}, more than 24 in total",
                                   power.sun_hours, power.night_hours));

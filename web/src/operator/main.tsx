@@ -11,7 +11,7 @@ import { AUDIENCE_METRICS } from "./audience_metrics";
 import { AudiencePanel } from "./audience_panel";
 import { AlertList, FeedMonitor, PoleDetails } from "./panels";
 import { PathPanel, type PathDiagnosis } from "./path_panel";
-import { createSiteFetcher, getCurrentReport, markSiteStale, type Site } from "./site";
+import { createSiteFetcher, getCurrentReport, isAsleep, markSiteStale, type Site } from "./site";
 import { ValleyMap } from "./valley_map";
 import "./operator.css";
 
@@ -49,10 +49,12 @@ function SignIn({ message }: { message?: string }) {
 function SiteSummary({ site }: { site: Site }) {
   const reports = site.poles.flatMap((pole) => getCurrentReport(pole) ?? []);
   const viewerCount = reports.reduce((sum, report) => sum + report.viewer_count, 0);
+  const sleepingCount = site.poles.filter(isAsleep).length;
   return (
     <>
       {reports.length} of {site.poles.length} poles reporting · {viewerCount.toLocaleString("en")}
       &nbsp;watching
+      {sleepingCount > 0 && ` · ${sleepingCount}\u00a0asleep`}
       {site.audience.total.session_count > 0 &&
         ` · ${AUDIENCE_METRICS["Good sessions"](site.audience.total).text}\u00a0good`}
     </>

@@ -9,6 +9,7 @@ import {
   countUnknownPoles,
   getPoleName,
   injectFault,
+  isAsleep,
   type Pole,
   type PoleReport,
   type Site,
@@ -89,7 +90,9 @@ function FaultButtons({ pole, token }: { pole: Pole; token: string }) {
 function describeState(pole: Pole): string {
   const age = `${Math.round(pole.report_age)} s ago`;
   if (!pole.is_stale) return pole.report ? `Reported ${age}.` : "Waiting for its first report.";
-  const silence = pole.is_cut_off ? "Cut off." : "Silent.";
+  let silence = pole.is_cut_off ? "Cut off." : "Silent.";
+  if (isAsleep(pole))
+    silence = pole.wakes_in ? `Asleep for another ${formatDuration(pole.wakes_in)}.` : "Waking.";
   return `${pole.is_silent ? silence : "Not current."} ${pole.report ? `Last readings, from ${age}:` : "No report."}`;
 }
 

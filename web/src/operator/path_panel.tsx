@@ -36,7 +36,8 @@ function FeedPath({ token, pole, feed, onDiagnosis }: PathProps & { feed: string
     onDiagnosis(diagnosis);
     return () => onDiagnosis();
   }, [diagnosis]);
-  if (error || !diagnosis) return <p class="secondary">{error ? formatError(error) : "Tracing…"}</p>;
+  if (error || !diagnosis)
+    return <p class="secondary">{error ? formatError(error) : "Tracing…"}</p>;
   const hops = diagnosis.path.map(({ report }) =>
     report ? `${report.label} (${report.layer_count})` : "?",
   );

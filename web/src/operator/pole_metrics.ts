@@ -27,6 +27,12 @@ const DEVICE_METRICS = {
       ? { ratio: 0, shortText: "–", text: "Not monitored" }
       : readPercent(percent);
   },
+  "Hours left": ({ battery_minutes_left: minutes }) => {
+    if (!minutes && minutes !== 0) return { ratio: 0, shortText: "–", text: "No discharge seen" };
+    const hours = minutes / 60;
+    const shortText = `${hours.toFixed(hours < 10 ? 1 : 0)} h`;
+    return { ratio: Math.min(1, hours / 24), shortText, text: shortText };
+  },
   Airtime: ({ backbone_busy_percent: backbone, access_busy_percent: access }) =>
     readPercent(Math.max(backbone, access), `backbone ${backbone}% · access ${access}%`),
   Loss: (report) => readPercent(report.loss_percent),

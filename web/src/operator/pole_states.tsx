@@ -1,4 +1,4 @@
-import { getCurrentReport, type Pole, type Site } from "./site";
+import { getCurrentReport, isAsleep, type Pole, type Site } from "./site";
 
 const BATTERY_PATH = "M-10-6h17v3h3v6h-3v3h-17z";
 const CROSS_PATH = "M-4.5-4.5l9 9m0-9l-9 9";
@@ -15,11 +15,13 @@ export const POLE_STATES = {
   flat: { label: "Battery flat", shape: BATTERY_PATH, mark: "M-5-3.5l7 7m0-7l-7 7" },
   dead: { label: "Dead", shape: "M-8.5-8.5h17v17h-17z", mark: CROSS_PATH },
   "cut-off": { label: "Cut off", shape: "M0-9l9 9-9 9-9-9z", mark: "" },
+  asleep: { label: "Asleep", shape: "M2-8a8 8 0 1 0 6 11a7.5 7.5 0 0 1-6-11z", mark: "" },
   unknown: { label: "No report yet", shape: createCirclePath(4), mark: "" },
 };
 export type PoleState = keyof typeof POLE_STATES;
 
 export function getPoleState(site: Site, node: Pole): PoleState {
+  if (isAsleep(node)) return "asleep";
   if (node.is_cut_off) return "cut-off";
   const alerts = site.alerts.filter(({ pole }) => pole === node.id);
   if (node.is_dead) return alerts.some(({ cause }) => cause === "flat_battery") ? "flat" : "dead";

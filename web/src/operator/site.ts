@@ -25,6 +25,7 @@ export interface PoleReport {
   audience: { counts: AudienceCounts }[];
   battery_percent: number | null;
   is_battery_unreadable: boolean;
+  battery_minutes_left: number | null;
   backbone_busy_percent: number;
   access_busy_percent: number;
   loss_percent: number;
@@ -51,6 +52,8 @@ export interface Pole {
   is_dead: boolean;
   is_cut_off: boolean;
   is_stale: boolean;
+  /** Seconds; null unless the pole is asleep. */
+  wakes_in: number | null;
   feeds: string[];
   report: PoleReport | null;
   report_age: number;
@@ -121,10 +124,15 @@ export function getCurrentReport(pole: Pole): PoleReport | null {
   return pole.is_stale ? null : pole.report;
 }
 
+export function isAsleep(pole: Pole): boolean {
+  return typeof pole.wakes_in === "number";
+}
+
 /** Counts the poles that have neither a current report nor a known reason for its absence. */
 export function countUnknownPoles(site: Site): number {
-  return site.poles.filter((pole) => !getCurrentReport(pole) && !pole.is_dead && !pole.is_cut_off)
-    .length;
+  return site.poles.filter(
+    (pole) => !getCurrentReport(pole) && !pole.is_dead && !pole.is_cut_off && !isAsleep(pole),
+  ).length;
 }
 
 export function injectFault(token: string, fault: Fault): Promise<unknown> {
