@@ -135,8 +135,8 @@ void AirtimeController::set_prices(AirtimeReport& report) {
       (std::max(load_, channel_.neighbor_total.busy_ratio + change) - tuning_.min_priced_load) /
       (2 * (tuning_.target_load - tuning_.min_priced_load));
   keep_factor_ = std::pow(std::clamp(congestion, 1e-3, 1.0), 2);
-  if (!is_dense_mesh()) return;
-  // Hidden senders fill a dense mesh far below the target load. If layers in use were free there,
+  if (!is_fast_mesh()) return;
+  // Hidden senders fill such a mesh far below the target load. If layers in use were free there,
   // the first ones to be granted would exclude all later ones, whatever their audience.
   const double add_factor = foreign_factor_ * std::exp(tuning_.raise_margin / tuning_.price_scale);
   const double contention = std::clamp(3 * load_ / tuning_.contended_load - 2, 0.0, 1.0);
@@ -252,8 +252,14 @@ double AirtimeController::compute_transfer_share(const AirtimeReport& report) co
          (1 + neighbors.transfer_sender_count);
 }
 
+bool AirtimeController::is_fast_mesh() const {
+  return channel_.neighbor_count > 0 && channel_.contenders.can_be_many() &&
+         channel_.contenders.compute_local_share() > 0.5 &&
+         channel_.unicast.frame_seconds < tuning_.max_fast_frame_seconds;
+}
+
 double AirtimeController::compute_pause_ratio() const {
-  if (!is_dense_mesh()) return channel_.pause_ratio;
+  if (!is_fast_mesh()) return channel_.pause_ratio;
   const double busy_ratio = std::max(channel_.busy_ratio, channel_.neighbor_total.busy_ratio);
   const double weight =
       (busy_ratio - tuning_.min_priced_load) / (tuning_.target_load - tuning_.min_priced_load);
@@ -303,11 +309,11 @@ double AirtimeController::compute_price(const FrameRates& rates) const {
 double AirtimeController::compute_unit_charge(const Demand& demand, unsigned layer,
                                               bool is_broadcast) const {
   // The charge follows the rate up to the layer, so each doubling of a viewer's rate is worth the
-  // same. In a dense mesh it follows the square root, so a large audience's top layer can outbid a
+  // same. In a fast mesh it follows the square root, so a large audience's top layer can outbid a
   // small one's lower layer.
   const double frame_rate = sum_frame_rates(demand, 0, layer + 1);
   const double charged_rate =
-      is_dense_mesh() ? std::sqrt(frame_rate * demand.frame_rates[0]) : frame_rate;
+      is_fast_mesh() ? std::sqrt(frame_rate * demand.frame_rates[0]) : frame_rate;
   return charged_rate * get_copy_count(demand, is_broadcast) *
          get_queue(channel_, is_broadcast).frame_seconds * demand.copy_shares[layer];
 }

@@ -91,14 +91,14 @@ class AirtimeController {
   double compute_transfer_share(const AirtimeReport& report) const;
   /// Returns the factor, from 0.01 to 1, by which heavy base layers and pauses shrink both shares.
   double compute_slack_factor(const AirtimeReport& report) const;
-  /// Returns the paused share of the time that counts as load. In a dense mesh, none counts while
+  /// Returns the paused share of the time that counts as load. In a fast mesh, none counts while
   /// all nearby channels have idle time: the long path of any new branch causes pauses too.
   double compute_pause_ratio() const;
   double compute_pause_load() const;
   bool is_paused() const { return pause_ratio_ > tuning_.max_pause_ratio; }
-  bool is_dense_mesh() const {
-    return channel_.neighbor_count > 0 && channel_.contenders.can_be_many();
-  }
+  /// Returns true in a dense mesh in which one more layer adds little load: its links are fast, and
+  /// most senders that would relay the layer are out of interference range.
+  bool is_fast_mesh() const;
   double compute_airtime(const FrameRates& rates) const;
   double compute_utilization(const FrameRates& rates, bool is_broadcast) const;
   /// Returns the utilization up to which `layer` of `demand` may fill its queue.

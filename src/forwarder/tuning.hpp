@@ -24,10 +24,12 @@ struct Tuning {
   /// Congestion begins at this load. A layer in use pays nothing for it here, and the whole price
   /// as far above the target.
   double min_priced_load = 0.65;
-  /// In a dense mesh, a layer in use pays at least `keep_share` of a new layer's charge at
+  /// In a fast mesh, a layer in use pays at least `keep_share` of a new layer's charge at
   /// `contended_load`, and from two thirds of that load a part of it. At 1, the loop oscillates.
   double keep_share = 0.3;
   double contended_load = 0.45;
+  /// With slower frames, one layer moves the price across that dead band.
+  double max_fast_frame_seconds = 90e-6;
   /// A new layer must be worth its price at a load that is higher by this many times the load that
   /// this face does not control. The margin is the room for a burst of new viewers.
   double foreign_margin = 0.45;

@@ -114,9 +114,9 @@ TEST_F(AirtimeControllerTest, LayerInUseIsFreeUntilTheChannelIsCongested) {
 }
 
 /// A relay in a grid of poles, with 1,000 viewers behind its neighbours.
-class DenseMeshTest : public AirtimeControllerTest {
+class FastMeshTest : public AirtimeControllerTest {
  protected:
-  DenseMeshTest() {
+  FastMeshTest() {
     channel.unicast = {.frame_seconds = 5e-5, .service_seconds = 3e-4};
     channel.contenders = {.max_count = 81, .count = 22};
     channel.neighbor_count = 9;
@@ -125,7 +125,7 @@ class DenseMeshTest : public AirtimeControllerTest {
   }
 };
 
-TEST_F(DenseMeshTest, LayerOfFewViewersYieldsOnceTheChannelIsContended) {
+TEST_F(FastMeshTest, LayerOfFewViewersYieldsOnceTheChannelIsContended) {
   channel.unicast.allocated_rate = 600;
   add_demand(0.5, 4);
   add_demand(30, 4);
@@ -134,7 +134,7 @@ TEST_F(DenseMeshTest, LayerOfFewViewersYieldsOnceTheChannelIsContended) {
   EXPECT_THAT(compute_ceilings(), ElementsAre(4, 4));
 }
 
-TEST_F(DenseMeshTest, NewLayerCostsOverThreeTimesAsMuchAsOneInUse) {
+TEST_F(FastMeshTest, NewLayerCostsOverThreeTimesAsMuchAsOneInUse) {
   add_demand(30, 3).is_settled = true;
   add_demand(30, 4).is_settled = true;
   const std::vector<Grant> grants = compute_allocation().grants;
@@ -142,7 +142,18 @@ TEST_F(DenseMeshTest, NewLayerCostsOverThreeTimesAsMuchAsOneInUse) {
   EXPECT_NEAR(grants[1].charges[3] / grants[1].charges[2], std::sqrt(2), 1e-9);
 }
 
-TEST_F(DenseMeshTest, PausesDropLayersOnlyNearABusyChannel) {
+TEST_F(FastMeshTest, LayerInUseStaysFreeWhereEachLayerIsALargeStep) {
+  channel.unicast.allocated_rate = 300;
+  add_demand(0.5, 4);
+  EXPECT_THAT(compute_ceilings(), ElementsAre(testing::Lt(4)));
+  channel.contenders.count = 70;
+  EXPECT_THAT(compute_ceilings(), ElementsAre(4));
+  channel.contenders.count = 22;
+  channel.unicast.frame_seconds = 2e-4;
+  EXPECT_THAT(compute_ceilings(), ElementsAre(4));
+}
+
+TEST_F(FastMeshTest, PausesDropLayersOnlyNearABusyChannel) {
   channel.unicast.allocated_rate = 300;
   channel.pause_ratio = 0.9;
   add_demand(3, 4).min_ceiling = 4;
