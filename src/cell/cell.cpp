@@ -34,6 +34,10 @@ Admission Cell::admit_browser(const Client& client, double byte_rate, bool is_pl
   Viewer* viewer = acquire_viewer(client);
   if (viewer == nullptr) return Admission::refused;
   const TimePoint now = environment_.now();
+  // A full pole that must lose a viewer takes one who is between two sessions, and freezes nobody.
+  if (std::exchange(viewer->is_playing, is_playing) && !is_playing &&
+      get_load().get_min_current() > kTuning.shedding_load)
+    viewer->byte_rate = 0;
   // A viewer that has only had sound is a newcomer to the picture.
   const bool is_upgrade = viewer->byte_rate > 0 && byte_rate > 2 * viewer->byte_rate;
   const Standing standing = is_upgrade ? Standing::refused : get_standing(*viewer, is_playing);
@@ -101,7 +105,9 @@ double Cell::compute_reserve(Standing standing) {
   const bool is_yielding = standing == Standing::refused && is_backlogged_ && now < arrivals_until_;
   // Only spare airtime refills the buffers that a long overload has drained.
   const bool is_drained =
-      standing != Standing::refused && is_late() && now > late_since_ + kTuning.max_late_time;
+      standing != Standing::refused && is_late() &&
+      (now > late_since_ + kTuning.max_late_time ||
+       starts_.get_count(now) < kTuning.burst_start_ratio * static_cast<double>(count_browsers()));
   return is_yielding || is_drained ? kTuning.load_margin : 0;
 }
 
@@ -131,12 +137,14 @@ double Cell::compute_roaming_reserve() {
   // Only where pages wait does a new viewer take the airtime of each one that leaves. The potential
   // load also counts idle pages, which may never play.
   const double potential_load = get_load().get_min_potential();
-  if (std::min(potential_load, forecast_demand()) <= kTuning.start_load) return 0;
+  const double excess_load = std::min(potential_load, forecast_demand()) - kTuning.start_load;
+  if (excess_load <= 0) return 0;
   // All phones count, so that the rate is known before the first ones play.
   const double playing_count = roam_count / potential_load;
   const double viewer_load = compute_load(kTuning.expected_byte_rate) - compute_load(0);
-  return std::min(kTuning.roaming_reserve_factor * std::sqrt(playing_count) * viewer_load,
-                  kTuning.roaming_load - kTuning.start_load);
+  return std::min({kTuning.roaming_reserve_factor * std::sqrt(playing_count) * viewer_load,
+                   kTuning.max_roaming_reserve_ratio * excess_load,
+                   kTuning.roaming_load - kTuning.start_load});
 }
 
 double Cell::forecast_demand() {
@@ -221,6 +229,7 @@ void Cell::offer_move(const Client& client) {
   const Move move = choose_move(*viewer, *viewer->station);
   if (!move.candidates.empty()) {
     environment_.counters.increment("cell.move_requests");
+    stations_.record_move_request(*viewer->station, now);
     face_.get_device().request_station_move(*viewer->station, move.candidates);
   }
   if (move.is_renewal) {
@@ -250,9 +259,19 @@ TimePoint Cell::adjust_deadline(const Client& client, TimePoint deadline) const 
 
 Move Cell::choose_move(const Viewer& viewer, LinkAddress station) {
   const TimePoint now = environment_.now();
-  const MoveSubject phone{viewer.is_admitted(now), stations_.find_previous_pole(station),
-                          now < viewer.move_planned_until};
-  return balancer_.choose_move(get_load(), phone, environment_.random, now);
+  const CellLoad load = get_load();
+  const MoveSubject phone{.is_playing = viewer.is_admitted(now),
+                          .previous_pole = stations_.find_previous_pole(station),
+                          .is_move_planned = now < viewer.move_planned_until,
+                          .airtime_ratio = links_.get_airtime_ratio(station),
+                          .is_request_due = stations_.is_move_request_due(station, now),
+                          .may_disassociate = may_disassociate(station, load)};
+  return balancer_.choose_move(load, phone, environment_.random, now);
+}
+
+bool Cell::may_disassociate(LinkAddress station, CellLoad load) const {
+  return load.get_min_current() > kTuning.start_load ||
+         stations_.count_disassociations(station, environment_.now()) == 0;
 }
 
 void Cell::record_transfer(const Client& client, Duration elapsed, TransferState state) {
@@ -266,8 +285,8 @@ void Cell::record_transfer(const Client& client, Duration elapsed, TransferState
     serving_until_ = environment_.now() + kTuning.viewer_timeout;
   }
   const Viewer* viewer = viewers_.find_viewer(client.id);
-  if (!is_slow || viewer == nullptr || !viewer->station || !balancer_.has_neighbors() ||
-      !stations_.try_record_disassociation(*viewer->station, environment_.now()))
+  if (!is_slow || viewer == nullptr || !viewer->station ||
+      !try_move_starved_station(*viewer->station))
     return;
   if (state != TransferState::unanswered) {
     const TimePoint now = environment_.now();
@@ -275,8 +294,17 @@ void Cell::record_transfer(const Client& client, Duration elapsed, TransferState
                                                  elapsed);
     starved_until_ = now + kTuning.viewer_timeout;
   }
+}
+
+bool Cell::try_move_starved_station(LinkAddress station) {
+  const TimePoint now = environment_.now();
+  if (!balancer_.has_neighbors() || stations_.has_departed(station) ||
+      stations_.count_disassociations(station, now) > 1 ||
+      !stations_.try_record_disassociation(station, now, /*may_repeat=*/true))
+    return false;
   environment_.counters.increment("cell.slow_phones");
-  disassociate_station(*viewer->station);
+  disassociate_station(station);
+  return true;
 }
 
 Duration Cell::take_lateness() {
@@ -401,8 +429,13 @@ void Cell::on_station_event(const StationEvent& event) {
     const bool had_departed = stations_.has_departed(event.station);
     stations_.record_association(event.station, now);
     if (had_departed && !stations_.find_previous_pole(event.station)) balancer_.record_return();
-    try_turn_away(event.station, stations_.was_admitted_nearby(event.station, now),
-                  kTuning.shedding_load);
+    links_.clear_failures(event.station);
+    // A playing phone has just spent its buffer on a retune, so it stays while thinning makes room.
+    const bool is_playing = stations_.was_admitted_nearby(event.station, now);
+    const CellLoad load = get_load();
+    if (is_playing ? load.get_min_current() > kTuning.start_load
+                   : may_disassociate(event.station, load))
+      try_turn_away(event.station, is_playing, kTuning.shedding_load);
     return;
   }
   if (stations_.has_departed(event.station)) return;
@@ -416,6 +449,7 @@ void Cell::on_report(ByteSpan bytes) {
   const std::vector<LinkAddress> departures = stations_.record_report(*report, environment_.now());
   for (const LinkAddress station : departures) disassociate_station(station);
   environment_.counters.increment("cell.departures", departures.size());
+  balancer_.set_own_channel(face_.get_properties().channel_id);
   balancer_.record_report(*report, departures.size(), environment_.now());
   face_.get_estimator().set_cochannel_neighbor(
       balancer_.has_neighbor_on_channel(face_.get_properties().channel_id));
@@ -427,6 +461,12 @@ Bytes Cell::create_report() {
   const TimePoint now = environment_.now();
   shared_load_ = balancer_.compute_shared_load(access_point->channel_id,
                                                face_.get_estimator().get_starvation(), now);
+  // The page of a phone on a failing link cannot connect, so record_transfer() never sees it. A
+  // node has broadcasts to fall back on.
+  for (const LinkAddress station :
+       links_.record_statistics(face_.get_device().get_statistics().stations)) {
+    if (stations_.may_have_page(station)) try_move_starved_station(station);
+  }
   const CellReport report{*access_point, get_load(), stations_.take_report_entries(now),
                           shared_load_};
   const bool is_useful = !report.stations.empty() || balancer_.is_load_needed(report.load, now);

@@ -4,6 +4,7 @@
 
 #include "cell/cell_balancer.hpp"
 #include "cell/station_ledger.hpp"
+#include "cell/station_links.hpp"
 #include "cell/viewer_table.hpp"
 #include "link/link_layer.hpp"
 #include "routing/router.hpp"
@@ -113,6 +114,11 @@ class Cell {
   /// if starts continue at their recent rate.
   double forecast_demand();
   Move choose_move(const Viewer& viewer, LinkAddress station);
+  /// Returns false for a `station` that this pole has disassociated lately, unless `load` exceeds
+  /// the capacity even with thinning.
+  bool may_disassociate(LinkAddress station, CellLoad load) const;
+  /// Disassociates `station`, which gets almost nothing here, unless it has no other pole.
+  bool try_move_starved_station(LinkAddress station);
   /// Returns the load of the radio or of the CPU, whichever is higher.
   double compute_load(double browser_byte_rate);
   /// Returns how much higher that load is at TCP's usual goodput, or 0 if it is lower.
@@ -144,6 +150,7 @@ class Cell {
   Face& face_;
   ViewerTable viewers_;
   StationLedger stations_;
+  StationLinks links_;
   CellBalancer balancer_;
   TimePoint started_at_ = environment_.now();
   double node_airtime_ = 0;

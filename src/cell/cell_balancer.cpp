@@ -33,6 +33,13 @@ void CellBalancer::record_report(const CellReport& report, std::size_t departure
               std::clamp(neighbor.overlap + kUnknownOverlap * static_cast<double>(departure_count),
                          kUnknownOverlap, 1.0),
               std::clamp(report.load.potential - report.shared_load, 0.0, 1.0)};
+  neighbor.is_exposed = std::ranges::any_of(neighbors_, [&](const auto& item) {
+    const auto& [other_address, other] = item;
+    return other_address != address && now < other.expiry && other.overlap > kUnknownOverlap &&
+           other.access_point.channel_id == report.access_point.channel_id &&
+           other.busy_ratio > kTuning.spreading_load;
+  });
+  neighbor.is_exposed |= report.access_point.channel_id == own_channel_id_;
 }
 
 bool CellBalancer::has_overlapping_neighbor() const {
@@ -41,7 +48,7 @@ bool CellBalancer::has_overlapping_neighbor() const {
 }
 
 bool CellBalancer::is_load_needed(CellLoad load, TimePoint now) const {
-  const double min_load = kTuning.steering_load - kTuning.load_margin;
+  const double min_load = kTuning.spreading_load;
   return load.potential > min_load || std::ranges::any_of(neighbors_, [&](const auto& item) {
            return now < item.second.expiry && item.second.load.potential > min_load;
          });
@@ -77,9 +84,9 @@ Move CellBalancer::choose_move(CellLoad load, MoveSubject phone, Random& random,
   Move move = choose_departure(load, phone, random, now);
   const auto previous =
       phone.previous_pole ? neighbors_.find(*phone.previous_pole) : neighbors_.end();
+  const double min_load = std::clamp(load.potential, kTuning.spreading_load, kTuning.steering_load);
   move.is_renewal = move.candidates.empty() && !move.is_forced && previous != neighbors_.end() &&
-                    now < previous->second.expiry &&
-                    previous->second.load.potential > kTuning.steering_load &&
+                    now < previous->second.expiry && previous->second.load.potential > min_load &&
                     random.draw_fraction() < kTuning.renewal_probability;
   return move;
 }
@@ -88,8 +95,7 @@ Move CellBalancer::choose_departure(CellLoad load, MoveSubject phone, Random& ra
                                     TimePoint now) const {
   const bool is_playing = phone.is_playing;
   const double own_load = select_load(load, is_playing);
-  const double min_load = is_playing ? kTuning.playing_steering_load : kTuning.steering_load;
-  if (own_load <= min_load) return {};
+  if (own_load <= kTuning.spreading_load) return {};
   // The remaining moves find the phones that do have another pole.
   if (is_isolated() && random.draw_fraction() * static_cast<double>(return_count_) > 1) return {};
 
@@ -103,8 +109,11 @@ Move CellBalancer::choose_departure(CellLoad load, MoveSubject phone, Random& ra
   for (const auto& [address, neighbor] : neighbors_) {
     if (now >= neighbor.expiry) continue;
     overlap_sum += neighbor.overlap;
-    const double excess =
-        own_load - std::max(select_load(neighbor.load, is_playing) + kTuning.load_margin, min_load);
+    const double neighbor_load =
+        std::max(select_load(neighbor.load, is_playing) / phone.airtime_ratio,
+                 neighbor.is_exposed ? kTuning.exposed_load : 0);
+    const double margin = kTuning.request_margin_ratio * neighbor_load + kTuning.request_margin;
+    const double excess = own_load - std::max(neighbor_load + margin, kTuning.spreading_load);
     // The lowest exponential variates are a weighted sample without replacement.
     if (excess > 0 && !is_full(neighbor.load)) {
       candidates.push_back({-std::log(1 - random.draw_fraction()) / (neighbor.overlap * excess),
@@ -115,13 +124,15 @@ Move CellBalancer::choose_departure(CellLoad load, MoveSubject phone, Random& ra
 
   std::ranges::sort(candidates, {}, &Candidate::rank);
   candidates.resize(std::min(candidates.size(), kMaxMoveCandidates));
-  const double forced_excess = compute_excess(load, phone, kTuning.disassociation_load, now);
+  const double forced_excess =
+      phone.may_disassociate ? compute_excess(load, phone, kTuning.disassociation_load, now) : 0;
   // Unless its way back is known, a phone may hear none of the neighbours, or only a full one.
   const double forced_gain = phone.previous_pole
                                  ? kTuning.request_gain
                                  : kTuning.disassociation_gain * std::min(1.0, overlap_sum);
   const double variate = phone.is_move_planned ? 0 : random.draw_fraction();
   Move move{.is_forced = variate < forced_gain * forced_excess / own_load};
+  if (!move.is_forced && !phone.is_request_due) return {};
   const double threshold =
       move.is_forced ? 0 : random.draw_fraction() * own_load / kTuning.request_gain;
   for (const Candidate& candidate : candidates) {

@@ -26,14 +26,22 @@ struct MoveSubject {
   std::optional<LinkAddress> previous_pole;
   /// It has already been selected for a forced move, which therefore needs only an excess.
   bool is_move_planned = false;
+  /// See StationLinks::get_airtime_ratio().
+  double airtime_ratio = 1;
+  /// False during the backoff after an ignored request. Only a forced move then names candidates.
+  bool is_request_due = true;
+  bool may_disassociate = true;
 };
 
 /// Spreads a crowd by diffusion: each phone that can afford a move is sent towards emptier
-/// neighbours with a probability that is proportional to the difference in load.
+/// neighbours with a probability that is proportional to the difference in load. Those neighbours
+/// pass phones on in turn, so the crowd spreads over several rings of poles before any is full.
 class CellBalancer {
  public:
   /// `departure_count` phones have moved from this pole to the sender since its previous report.
   void record_report(const CellReport& report, std::size_t departure_count, TimePoint now);
+  /// A move to a neighbour on the pole's own channel frees no airtime.
+  void set_own_channel(std::uint16_t channel_id) { own_channel_id_ = channel_id; }
   /// Counts a phone that has associated again with no report of it from another pole.
   void record_return() { ++return_count_; }
   /// Returns true if this pole, at `load`, or one of its neighbours is about to move phones.
@@ -70,9 +78,12 @@ class CellBalancer {
     /// The share of the time that its base layers would take if every open page played. The current
     /// share falls when it sheds viewers, so two poles would admit and shed in turn.
     double busy_ratio = 0;
+    /// This pole, or another busy neighbour that some of its phones hear, has the same channel.
+    bool is_exposed = false;
   };
 
   std::map<LinkAddress, NeighborCell> neighbors_;
+  std::optional<std::uint16_t> own_channel_id_;
   /// The record_return() calls since the latest departure or new neighbour.
   std::size_t return_count_ = 0;
 };

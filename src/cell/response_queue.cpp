@@ -13,28 +13,11 @@ namespace {
 /// So that a few clients never hold the whole window, however large their responses. A lower
 /// value starts more long transfers at once, whose acknowledgements collide.
 constexpr double kMaxResponseShare = 0.4;
-/// All the dozing phones in the window wake at one beacon, and more than about 40 would collide for
-/// so long that they doze again.
+/// All the dozing phones in the window wake at one beacon, and hundreds would collide for so long
+/// that they doze again. With this share, the three queues hold 38 to 47.
 constexpr double kMinResponseShare = 1.0 / 30;
-/// The urgent messages in flight. Their phones wake at the same beacon as those 30.
+/// The urgent messages in flight. Their phones wake at the same beacon as those.
 constexpr std::ptrdiff_t kMaxUrgentMessageCount = 8;
-
-/// The parts of the window that the responses in flight hold, by AccessCategory.
-using WindowShares = std::array<double, kAccessCategoryCount>;
-
-/// Returns the category of the next response, or nothing if the window is full for `max_share`.
-std::optional<AccessCategory> choose_category(const WindowShares& shares, double max_share,
-                                              bool is_channel_shared) {
-  const auto [video_share, best_effort_share, background_share] = shares;
-  const double used_share = std::min(video_share, max_share);
-  if (best_effort_share < kTuning.best_effort_ratio * used_share)
-    return AccessCategory::best_effort;
-  // Background frames would starve behind another pole's.
-  if (!is_channel_shared && background_share < kTuning.background_ratio * used_share)
-    return AccessCategory::background;
-  return video_share + background_share < max_share ? std::optional(AccessCategory::video)
-                                                    : std::nullopt;
-}
 
 }  // namespace
 
@@ -200,7 +183,7 @@ void ResponseQueue::start_responses() {
   start_messages();
   while (!waiting_.empty()) {
     Entry& entry = choose_response();
-    const std::optional<AccessCategory> category = choose_category(
+    const std::optional<AccessCategory> category = windows_.choose_category(
         shares, compute_window_share(entry.response), estimator_.is_channel_shared());
     if (!category) break;
     if (entry.response.is_first_segment) discount_airtime(kTuning.start_airtime);
@@ -250,7 +233,10 @@ void ResponseQueue::poll_socket(Entry& entry) {
   const std::size_t byte_count =
       std::min(entry.outstanding_bytes, entry.response.get_outstanding_bytes());
   if (byte_count < entry.outstanding_bytes) entry.progressed_at = scheduler_.now();
-  newly_acknowledged_bytes_ += std::exchange(entry.outstanding_bytes, byte_count) - byte_count;
+  const std::size_t acknowledged_bytes =
+      std::exchange(entry.outstanding_bytes, byte_count) - byte_count;
+  newly_acknowledged_bytes_ += acknowledged_bytes;
+  if (backlog_start_) windows_.record_delivery(entry.category, acknowledged_bytes);
   const auto& is_stalled = entry.response.is_receiver_stalled;
   entry.is_receiver_stalled = byte_count > 0 && is_stalled && is_stalled();
   if (byte_count == 0 || scheduler_.now() >= entry.started_at + kTuning.acknowledgement_timeout)

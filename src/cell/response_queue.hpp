@@ -6,6 +6,7 @@
 #include "base/result.hpp"
 #include "base/scheduler.hpp"
 #include "base/waiter_list.hpp"
+#include "cell/queue_windows.hpp"
 #include "content/playout_target.hpp"
 #include "link/channel_estimator.hpp"
 
@@ -127,6 +128,7 @@ class ResponseQueue {
   EntrySet waiting_messages_;
   /// The responses that have been written and may still be acknowledged.
   WaiterList<Entry> in_flight_;
+  QueueWindows windows_;
   /// Since when the window has been full.
   std::optional<TimePoint> backlog_start_;
   TimePoint reported_at_;

@@ -22,11 +22,17 @@ StationLedger::Station* StationLedger::acquire_station(LinkAddress address) {
   return &station;
 }
 
+const StationLedger::Station* StationLedger::find_station(LinkAddress address) const {
+  const auto found = stations_.find(compute_station_tag(address));
+  return found != stations_.end() ? &found->second : nullptr;
+}
+
 void StationLedger::record_association(LinkAddress address, TimePoint now) {
   Station* station = acquire_station(address);
   if (station == nullptr) return;
   station->associated_at = now;
   station->departed_at.reset();
+  station->request_count = 0;
   const StationTag tag = compute_station_tag(address);
   if (const auto remote = remote_stations_.find(tag); remote != remote_stations_.end())
     station->previous_pole = remote->second.pole;
@@ -37,11 +43,14 @@ void StationLedger::record_association(LinkAddress address, TimePoint now) {
 
 void StationLedger::record_departure(LinkAddress address, TimePoint now) {
   if (Station* station = acquire_station(address)) station->departed_at = now;
-  record_page(address);
+  arrivals_.erase(compute_station_tag(address));
 }
 
 void StationLedger::record_page(LinkAddress address) {
-  arrivals_.erase(compute_station_tag(address));
+  const StationTag tag = compute_station_tag(address);
+  arrivals_.erase(tag);
+  if (const auto found = stations_.find(tag); found != stations_.end())
+    found->second.has_page = true;
 }
 
 void StationLedger::record_admission(LinkAddress address, TimePoint now) {
@@ -52,14 +61,29 @@ void StationLedger::record_admission(LinkAddress address, TimePoint now) {
 }
 
 bool StationLedger::try_record_disassociation(LinkAddress address, TimePoint now, bool may_repeat) {
-  Station* station = acquire_station(address);
-  if (station == nullptr) return false;
-  const TimePoint counted_at =
-      may_repeat ? station->previously_disassociated_at : station->disassociated_at;
-  if (now < counted_at + kTuning.memory_time) return false;
-  station->previously_disassociated_at = station->disassociated_at;
-  station->disassociated_at = now;
+  const StationTag tag = compute_station_tag(address);
+  if (disassociations_.size() >= kMaxRemoteCount && !disassociations_.contains(tag)) return false;
+  Disassociations& times = disassociations_[tag];
+  if (now < (may_repeat ? times.previous : times.latest) + kTuning.memory_time) return false;
+  times = {now, times.latest};
   return true;
+}
+
+unsigned StationLedger::count_disassociations(LinkAddress address, TimePoint now) const {
+  const auto found = disassociations_.find(compute_station_tag(address));
+  if (found == disassociations_.end()) return 0;
+  return (now < found->second.latest + kTuning.disassociation_interval ? 1 : 0) +
+         (now < found->second.previous + kTuning.disassociation_interval ? 1 : 0);
+}
+
+void StationLedger::record_move_request(LinkAddress address, TimePoint now) {
+  if (Station* station = acquire_station(address))
+    station->next_request_at = now + station->request_count++ * kTuning.request_backoff;
+}
+
+bool StationLedger::is_move_request_due(LinkAddress address, TimePoint now) const {
+  const Station* station = find_station(address);
+  return station == nullptr || now >= station->next_request_at;
 }
 
 std::vector<CellReport::Station> StationLedger::take_report_entries(TimePoint now) {
@@ -68,6 +92,9 @@ std::vector<CellReport::Station> StationLedger::take_report_entries(TimePoint no
   });
   boost::unordered::erase_if(remote_stations_,
                              [&](const auto& item) { return now >= item.second.expiry; });
+  boost::unordered::erase_if(disassociations_, [&](const auto& item) {
+    return now >= item.second.latest + kTuning.disassociation_interval;
+  });
   std::vector<CellReport::Station> entries;
   std::size_t change_count = 0;
   auto item = stations_.upper_bound(cursor_);
@@ -118,8 +145,8 @@ StationLedger::Arrivals StationLedger::count_arrivals(TimePoint now) {
 }
 
 bool StationLedger::has_associated_since(LinkAddress address, TimePoint time) const {
-  const auto found = stations_.find(compute_station_tag(address));
-  return found != stations_.end() && found->second.associated_at > time;
+  const Station* station = find_station(address);
+  return station != nullptr && station->associated_at > time;
 }
 
 std::optional<TimePoint> StationLedger::find_association_time(LinkAddress address) const {
@@ -128,8 +155,13 @@ std::optional<TimePoint> StationLedger::find_association_time(LinkAddress addres
 }
 
 bool StationLedger::has_departed(LinkAddress address) const {
-  const auto found = stations_.find(compute_station_tag(address));
-  return found != stations_.end() && found->second.departed_at;
+  const Station* station = find_station(address);
+  return station != nullptr && station->departed_at;
+}
+
+bool StationLedger::may_have_page(LinkAddress address) const {
+  const Station* station = find_station(address);
+  return station != nullptr && (station->has_page || station->previous_pole);
 }
 
 bool StationLedger::was_admitted_nearby(StationTag tag, TimePoint now) const {
@@ -139,8 +171,8 @@ bool StationLedger::was_admitted_nearby(StationTag tag, TimePoint now) const {
 }
 
 std::optional<LinkAddress> StationLedger::find_previous_pole(LinkAddress address) const {
-  const auto found = stations_.find(compute_station_tag(address));
-  return found != stations_.end() ? found->second.previous_pole : std::nullopt;
+  const Station* station = find_station(address);
+  return station != nullptr ? station->previous_pole : std::nullopt;
 }
 
 }  // namespace ridgecast::cell

@@ -23,6 +23,11 @@ class StationLedger {
   /// Returns false, and records nothing, if `station` was disassociated within the memory time. It
   /// has then come back because it has no other pole. `may_repeat` allows a second disassociation.
   bool try_record_disassociation(LinkAddress station, TimePoint now, bool may_repeat = false);
+  /// Returns how often, up to twice, `station` was disassociated in the `disassociation_interval`.
+  unsigned count_disassociations(LinkAddress station, TimePoint now) const;
+  /// Each request that `station` has had since it associated makes the next one due later.
+  void record_move_request(LinkAddress station, TimePoint now);
+  bool is_move_request_due(LinkAddress station, TimePoint now) const;
 
   /// Returns the stations for this pole's next report.
   std::vector<CellReport::Station> take_report_entries(TimePoint now);
@@ -41,6 +46,9 @@ class StationLedger {
   bool has_associated_since(LinkAddress station, TimePoint time) const;
   bool has_departed(LinkAddress station) const;
   std::optional<TimePoint> find_association_time(LinkAddress station) const;
+  /// Returns true if `station` has had a page here, or has come from a neighbour and so may have
+  /// one that cannot connect.
+  bool may_have_page(LinkAddress station) const;
   bool was_admitted_nearby(LinkAddress station, TimePoint now) const {
     return was_admitted_nearby(compute_station_tag(station), now);
   }
@@ -52,8 +60,10 @@ class StationLedger {
     LinkAddress address{};
     TimePoint associated_at = TimePoint::min();
     TimePoint admitted_until = TimePoint::min();
-    TimePoint disassociated_at = TimePoint::min();
-    TimePoint previously_disassociated_at = TimePoint::min();
+    TimePoint next_request_at = TimePoint::min();
+    /// The requests to move since it associated.
+    unsigned request_count = 0;
+    bool has_page = false;
     std::optional<TimePoint> departed_at;
     std::optional<LinkAddress> previous_pole;
     /// How many more reports list it ahead of its turn.
@@ -67,13 +77,21 @@ class StationLedger {
     bool was_admitted = false;
   };
 
+  struct Disassociations {
+    TimePoint latest = TimePoint::min();
+    TimePoint previous = TimePoint::min();
+  };
+
   /// Returns null if the table is full.
   Station* acquire_station(LinkAddress address);
+  const Station* find_station(LinkAddress address) const;
   bool was_admitted_nearby(StationTag tag, TimePoint now) const;
 
   std::map<StationTag, Station> stations_;
   /// By station, when it associated.
   boost::unordered_flat_map<StationTag, TimePoint> arrivals_;
+  /// It outlasts `stations_`, and has at most kMaxRemoteCount entries.
+  boost::unordered_flat_map<StationTag, Disassociations> disassociations_;
   DecayingCount roams_{kTuning.roaming_window};
   /// The last station that a report listed in its turn.
   StationTag cursor_{};

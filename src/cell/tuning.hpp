@@ -33,6 +33,8 @@ struct Tuning {
   /// that (journal/roaming-reserve.md).
   double roaming_reserve_factor = 4;
   Duration roaming_window = 25s;
+  /// That room is at most this many times the load by which the demand exceeds the capacity.
+  double max_roaming_reserve_ratio = 1.5;
   /// A wave of arrivals has ended after this long without a starting viewer.
   Duration arrival_gap = 200ms;
   /// Above this load, late base layers end the newest sessions, and a phone that associates is
@@ -41,28 +43,46 @@ struct Tuning {
   /// A burst of arrivals makes base layers late for less time. After it, every limit falls by
   /// `load_margin`.
   Duration max_late_time = 8s;
+  /// There is such a burst only if this share of the viewers has just started.
+  double burst_start_ratio = 0.1;
   /// A viewer who arrives playing stays up to this load, since buffers absorb the excess until the
   /// balancer has moved others on.
   double roaming_load = 1.25;
-  /// A neighbour must be emptier by this much to be named in a move, or phones would move back and
-  /// forth.
+  /// A neighbour must be emptier by this much for a phone to be disassociated, or phones would move
+  /// back and forth.
   double load_margin = 0.08;
-  /// Above this load, phones are asked to move to emptier neighbours.
+  /// The same for a request to move: this share of the neighbour's load, and this constant.
+  double request_margin_ratio = 0.05;
+  double request_margin = 0.02;
+  /// Above this load, the radio cannot send every viewer all layers, and phones are asked to move
+  /// to emptier neighbours.
+  double spreading_load = 0.12;
+  /// Above this load, base layers alone keep the radio busy, and its steered phones must stay away.
   double steering_load = 0.5;
-  /// The same for a playing phone, which freezes if a hidden pole starves it at the farther one.
-  double playing_steering_load = 0.7;
+  /// A neighbour counts as at least this full if another busy neighbour has its channel. A phone
+  /// that moves there can land between the two, where it starves.
+  double exposed_load = 0.85;
+  /// Each request that a phone ignores makes the interval to the next one longer by this much.
+  Duration request_backoff = 1500ms;
   /// Above this load, a phone that ignores such a request for `move_timeout` is disassociated.
   double disassociation_load = 0.8;
   Duration move_timeout = 200ms;
+  /// A pole disassociates a phone only once in this time for a balanced load, and twice for a
+  /// failing link. It does so more often only while it cannot serve all its viewers.
+  Duration disassociation_interval = 5min;
+  /// A link has failed once this share of the attempts fails in so many of the driver's samples in
+  /// a row. A fade fails one or two samples.
+  double link_failure_ratio = 0.7;
+  unsigned link_failure_sample_count = 4;
   /// A playing phone is disassociated only if it is at most this likely to choose a full pole.
   double max_full_pole_probability = 0.2;
   /// The probability of a move at each opportunity, for each unit of relative excess. About one
-  /// request in four succeeds, and every disassociation does, so the loop gain stays below 1. Few
+  /// request in four succeeds, and every disassociation does, so the loop gain is at most 1. Few
   /// phones have a known way back, so those are disassociated with the higher gain.
-  double request_gain = 3;
+  double request_gain = 4;
   double disassociation_gain = 0.75;
   /// A phone follows a request for about a minute, and a crowd that was moved together would return
-  /// together. So at each opportunity, a phone from a busy neighbour is asked to stay with this
+  /// together. So at each opportunity, a phone from a fuller neighbour is asked to stay with this
   /// probability (journal/adaptive-delay.md).
   double renewal_probability = 0.1;
   /// Live delays allow for this much more load, if the open pages could add it.
@@ -122,11 +142,6 @@ struct Tuning {
   /// A response leaves the window once it has made no progress for three windows, or has been in it
   /// for this long. Its client has then left or reads slowly.
   Duration max_window_stay = 1s;
-  /// The size of a second window, relative to the first. It goes as best effort, and uses the
-  /// channel while the video queue waits for a phone in a fade.
-  double best_effort_ratio = 0.25;
-  /// This part of the first window goes as background, for when both of those queues wait.
-  double background_ratio = 0.1;
   /// The short transmissions of a session's start: its messages, and the rounds of TCP's slow
   /// start. They do not recur, so the measured capacity excludes them.
   Duration start_airtime = 3ms;

@@ -17,6 +17,8 @@ struct Viewer {
   double byte_rate = 0;
   /// ThinnedCost::airtime_share for its latest segment; 1 if it does not accept thinning.
   double thinned_share = 1;
+  /// Its previous request said that its session had begun.
+  bool is_playing = false;
   /// Lower for a viewer who began to play earlier.
   TimePoint admitted_at = TimePoint::min();
   TimePoint requested_at = TimePoint::min();

@@ -38,8 +38,10 @@ constexpr bool is_within_bounds(const AccessEdca& edca) {
 }
 
 /// With the standard's CWmin of 15, dozens of phones that acknowledge at once collide, and starve
-/// the pole's lower queues. See journal/access-edca.md.
-inline constexpr AccessEdca kAccessEdca{.pole = {{{1, 7, 15}, {2, 15, 1023}, {6, 15, 1023}}},
+/// the pole's lower queues. Background is a second video queue, for when the first waits for a
+/// phone in a fade. Best effort backs off far enough for a channel with a hidden pole. See
+/// journal/access-edca.md.
+inline constexpr AccessEdca kAccessEdca{.pole = {{{1, 7, 15}, {2, 15, 1023}, {1, 7, 15}}},
                                         .phone = {2, 63, 1023}};
 static_assert(is_within_bounds(kAccessEdca));
 

@@ -15,15 +15,22 @@ class CellBalancerTest : public testing::Test {
     int renewal_count = 0;
   };
 
-  void report_load(std::uint64_t address, CellLoad load, std::size_t departure_count = 0) {
-    balancer.record_report({{LinkAddress{address}, 36}, load}, departure_count, now);
+  /// Neighbour 1 has channel 36, and by default each of the others has a channel of its own.
+  void report_load(std::uint64_t address, CellLoad load, std::size_t departure_count = 0,
+                   std::optional<std::uint16_t> channel_id = {}) {
+    balancer.record_report({{LinkAddress{address}, channel_id.value_or(32 + 4 * address)}, load},
+                           departure_count, now);
   }
 
   MoveCounts count_moves(CellLoad load, bool is_playing,
                          std::optional<LinkAddress> previous_pole = {}) {
+    return count_moves(load, {is_playing, previous_pole});
+  }
+
+  MoveCounts count_moves(CellLoad load, const MoveSubject& phone) {
     MoveCounts counts;
     for (int trial = 0; trial < 10'000; ++trial) {
-      const Move move = balancer.choose_move(load, {is_playing, previous_pole}, random, now);
+      const Move move = balancer.choose_move(load, phone, random, now);
       EXPECT_LE(move.candidates.size(), kMaxMoveCandidates);
       counts.disassociation_count += move.is_forced ? 1 : 0;
       counts.renewal_count += move.is_renewal ? 1 : 0;
@@ -55,9 +62,9 @@ TEST_F(CellBalancerTest, DisassociatesNoPlayingPhoneThatMayChooseAFullPole) {
   EXPECT_GT(count_moves({1, 1}, /*is_playing=*/false).disassociation_count, 0);
 }
 
-TEST_F(CellBalancerTest, AsksOnlyAPhoneFromABusyNeighborToStay) {
+TEST_F(CellBalancerTest, AsksOnlyAPhoneFromAFullerNeighborToStay) {
   report_load(1, {0.8, 0.8});
-  report_load(2, {0.2, 0.2});
+  report_load(2, {0.28, 0.28});
   EXPECT_GT(count_moves({0.3, 0.3}, true, LinkAddress{1}).renewal_count, 500);
   EXPECT_EQ(count_moves({0.3, 0.3}, true, LinkAddress{2}).renewal_count, 0);
   EXPECT_EQ(count_moves({0.3, 0.3}, true).renewal_count, 0);
@@ -75,21 +82,47 @@ TEST_F(CellBalancerTest, NamesOnlyEmptierNeighbors) {
   report_load(3, {1.2, 1.2});
   EXPECT_THAT(count_moves({0.9, 0.9}, false).candidates,
               testing::ElementsAre(testing::Pair(1, 10'000)));
+  // The excess is 0.4 - 1.05 x 0.3 - 0.02, and the probability 4 x 0.065 / 0.4.
   EXPECT_THAT(
-      count_moves({0.9, 0.9}, true).candidates,
-      testing::ElementsAre(testing::Pair(1, testing::AllOf(testing::Gt(6400), testing::Lt(7000)))));
+      count_moves({0.4, 0.4}, true).candidates,
+      testing::ElementsAre(testing::Pair(1, testing::AllOf(testing::Gt(6200), testing::Lt(6800)))));
 }
 
-TEST_F(CellBalancerTest, MovesNobodyFromALightlyLoadedPole) {
+TEST_F(CellBalancerTest, MovesAFastPhoneOnlyToAMuchEmptierNeighbor) {
+  report_load(1, {0.4, 0.4});
+  report_load(2, {0.1, 0.1});
+  EXPECT_THAT(count_moves({0.7, 0.7}, {.airtime_ratio = 0.5}).candidates,
+              testing::ElementsAre(testing::Key(2)));
+  EXPECT_THAT(count_moves({0.7, 0.7}, {.airtime_ratio = 1}).candidates, testing::SizeIs(2));
+}
+
+TEST_F(CellBalancerTest, AvoidsANeighborThatSharesItsChannelWithAnotherBusyOne) {
+  report_load(1, {0.7, 0.7}, /*departure_count=*/5);
+  report_load(2, {0.1, 0.1}, 0, /*channel_id=*/36);
+  report_load(3, {0.1, 0.1});
+  balancer.set_own_channel(149);
+  report_load(4, {0.1, 0.1}, 0, /*channel_id=*/149);
+  EXPECT_THAT(count_moves({0.7, 0.7}, true).candidates, testing::ElementsAre(testing::Key(3)));
+  EXPECT_THAT(count_moves({1.2, 1.2}, true).candidates, testing::Contains(testing::Key(2)));
+}
+
+TEST_F(CellBalancerTest, LeavesAPhoneAloneDuringItsBackoffs) {
+  report_load(1, {0.2, 0.2}, 10);
+  EXPECT_EQ(count_moves({1.6, 1.6}, {.may_disassociate = false}).disassociation_count, 0);
+  EXPECT_THAT(count_moves({0.7, 0.7}, {.is_request_due = false}).candidates, testing::IsEmpty());
+}
+
+TEST_F(CellBalancerTest, MovesNobodyFromAPoleThatCanSendAllLayers) {
   report_load(1, {0, 0});
-  EXPECT_THAT(count_moves({0.45, 0.45}, false).candidates, testing::IsEmpty());
-  EXPECT_THAT(count_moves({0.65, 0.65}, true).candidates, testing::IsEmpty());
+  EXPECT_THAT(count_moves({0.11, 0.11}, false).candidates, testing::IsEmpty());
+  EXPECT_THAT(count_moves({0.11, 0.11}, true).candidates, testing::IsEmpty());
+  EXPECT_THAT(count_moves({0.15, 0.15}, true).candidates, testing::SizeIs(1));
 }
 
 TEST_F(CellBalancerTest, OpenPagesMoveOnlyIdlePhones) {
   report_load(1, {0.1, 0.1});
-  EXPECT_THAT(count_moves({0.3, 1.5}, true).candidates, testing::IsEmpty());
-  EXPECT_EQ(count_moves({0.3, 1.5}, false).candidates[1], 10'000);
+  EXPECT_THAT(count_moves({0.1, 1.5}, true).candidates, testing::IsEmpty());
+  EXPECT_EQ(count_moves({0.1, 1.5}, false).candidates[1], 10'000);
 }
 
 TEST_F(CellBalancerTest, ForcesMovesOnlyOnAFullPole) {

@@ -70,6 +70,23 @@ TEST_F(CellTest, ShedsToBelowItsCapacityIfResponsesStayLate) {
   EXPECT_EQ(kept_count, 98);
 }
 
+TEST_F(CellTest, ShedsToBelowItsCapacityAtOnceIfNoViewersAreArriving) {
+  for (int round = 0; round < 10; ++round, mesh.run_for(2s))
+    EXPECT_EQ(count_admissions(0, 100, /*is_playing=*/round > 0), 100);
+  cell.set_late(true);
+  EXPECT_EQ(count_admissions(0, 100, true), 98);
+}
+
+TEST_F(CellTest, AnOverloadedPoleRefusesAViewerWhoStartsAnotherSession) {
+  EXPECT_EQ(count_admissions(0, 90, /*is_playing=*/true), 90);
+  EXPECT_TRUE(admit_viewer(0, /*is_playing=*/false));
+  EXPECT_EQ(count_admissions(90, 115, true), 25);
+  // Viewer 0 is still fetching the first segments of its new session.
+  EXPECT_TRUE(admit_viewer(0, false));
+  EXPECT_EQ(count_admissions(1, 21, false), 11);
+  EXPECT_EQ(count_admissions(21, 115, true), 94);
+}
+
 TEST_F(CellTest, OnlyNewSessionsLeaveRoomForDownloadsOfThePage) {
   const double capacity = kVideoBytesPerFrame / cell.get_face().get_channel().tcp_frame_seconds;
   cell.set_file_byte_rate(0.2 * capacity);
@@ -234,6 +251,43 @@ TEST_F(CellWithNeighborTest, AnOverloadedCellServesAPhoneFirstAndThenMovesIt) {
   cell.offer_move(client);
   run_for(1s);
   EXPECT_TRUE(cell.has_departed(client));
+}
+
+TEST_F(CellWithNeighborTest, DisassociatesAReturningPhoneAgainOnlyIfAViewerWouldFreeze) {
+  const Client client = create_client(1);
+  const auto count_disassociations = [&](double load, Duration duration) {
+    cell.set_node_airtime(load / kTuning.node_airtime_factor);
+    int count = 0;
+    for (Duration time{}; time < duration; time += 2s) {
+      report_neighbor_load({0.2, 0.2});
+      cell.record_page(client, /*is_waiting=*/false);
+      cell.offer_move(client);
+      run_for(2s);
+      count += cell.has_departed(client) ? 1 : 0;
+    }
+    return count;
+  };
+  EXPECT_EQ(count_disassociations(0.98, 290s), 1);
+  EXPECT_GE(count_disassociations(1.3, 290s), 4);
+}
+
+TEST_F(CellWithNeighborTest, DisassociatesAPageOnAFailingLinkAtMostTwice) {
+  const Client client = create_client(1);
+  cell.record_page(client, /*is_waiting=*/false);
+  ASSERT_TRUE(admit_viewer(1, 0.01));
+  // Station 2 has no page.
+  radio.statistics.stations = {{LinkAddress{1}}, {LinkAddress{2}}};
+  int count = 0;
+  for (int sample = 0; sample < 200; ++sample, run_for(1s)) {
+    report_neighbor_load({0.2, 0.2});
+    cell.record_page(client, /*is_waiting=*/false);
+    for (LinkStatistics::Station& station : radio.statistics.stations)
+      station.failure_count = station.attempt_count += 8;
+    exchange.create_report();
+    count += cell.has_departed(client) ? 1 : 0;
+  }
+  EXPECT_EQ(count, 2);
+  EXPECT_EQ(environment.counters.get_value("cell.slow_phones"), 2);
 }
 
 TEST_F(CellWithNeighborTest, StarvationTakesLongerWithNoNeighborOnTheChannel) {

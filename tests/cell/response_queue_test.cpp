@@ -253,7 +253,7 @@ TEST_F(ResponseQueueTest, WakesOnlyAFewDozenPhonesAtOnce) {
   time_unit = 1ms;
   for (int deadline = 1; deadline <= 500; ++deadline) add_response(deadline, 100);
   run_for(100ms);
-  EXPECT_THAT(written.size(), testing::AllOf(testing::Ge(30), testing::Le(40)));
+  EXPECT_THAT(written.size(), testing::AllOf(testing::Ge(38), testing::Le(48)));
 }
 
 TEST_F(ResponseQueueTest, ResponsesWithTimeLeaveHalfOfTheWindowToUrgentOnes) {

@@ -91,5 +91,28 @@ TEST_F(StationLedgerTest, RepeatsADisassociationOnlyOnce) {
   EXPECT_FALSE(first.try_record_disassociation(kPhone, now + 45s, /*may_repeat=*/true));
 }
 
+TEST_F(StationLedgerTest, CountsDisassociationsAfterTheStationIsForgotten) {
+  for (const Duration delay : {0s, 100s}) {
+    EXPECT_TRUE(first.try_record_disassociation(kPhone, now + delay));
+    first.record_departure(kPhone, now + delay);
+  }
+  first.take_report_entries(now + 200s);
+  EXPECT_EQ(first.count_disassociations(kPhone, now + 200s), 2);
+  EXPECT_EQ(first.count_disassociations(kPhone, now + 350s), 1);
+  EXPECT_EQ(first.count_disassociations(kPhone, now + 450s), 0);
+}
+
+TEST_F(StationLedgerTest, APhoneThatIgnoresRequestsGetsThemEverMoreRarely) {
+  first.record_association(kPhone, now);
+  std::array<int, 10> counts_by_minute{};
+  for (Duration time{}; time < 10min; time += 2s) {
+    if (!first.is_move_request_due(kPhone, now + time)) continue;
+    first.record_move_request(kPhone, now + time);
+    ++counts_by_minute[time / 1min];
+  }
+  EXPECT_GE(counts_by_minute.front(), 8);
+  EXPECT_LE(counts_by_minute.back(), 2);
+}
+
 }  // namespace
 }  // namespace ridgecast::cell

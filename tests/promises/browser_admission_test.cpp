@@ -43,6 +43,26 @@ TEST(BrowserAdmissionTest, OnePoleServes200Browsers) {
   EXPECT_GE(count_good_sessions(simulate_browser_crowd(200)), 198);
 }
 
+TEST(BrowserAdmissionTest, OnePoleSends205BrowsersWholeBaseLayers) {
+  double playback_count = 0;
+  double thinned_count = 0;
+  for (const Session& session : simulate_browser_crowd(205).sessions) {
+    playback_count += static_cast<double>(session.playbacks.size());
+    thinned_count +=
+        static_cast<double>(std::ranges::count_if(session.playbacks, &Playback::is_thinned));
+  }
+  EXPECT_LT(thinned_count / playback_count, 0.03);
+}
+
+TEST(BrowserAdmissionTest, ACrowdSpreadsLongBeforeItsPoleIsFull) {
+  const CheckResult result = simulate_browser_crowd(60, "[0, 0], [35, 0], [-35, 0]");
+  const auto has_three_layers = [](const Session& session) {
+    return session.get_layer_count(55s) >= 3;
+  };
+  EXPECT_GE(std::ranges::count_if(result.sessions, has_three_layers), 54);
+  EXPECT_GE(count_good_sessions(result), 59);
+}
+
 TEST(BrowserAdmissionTest, AtLeast180PlayHoweverManyAsk) {
   for (const int count : {400, 800})
     EXPECT_GE(count_fewest_playing(simulate_browser_crowd(count), 20s), 180) << count;
