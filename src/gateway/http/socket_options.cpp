@@ -31,6 +31,12 @@ void set_cork(int descriptor, bool is_corked) {
   setsockopt(descriptor, IPPROTO_TCP, TCP_CORK, &value, sizeof value);
 }
 
+void enlarge_send_buffer(int descriptor) {
+  // Linux doubles it. It is Debian's default of net.core.wmem_max, so every pole gets the same.
+  const int size = 208 << 10;
+  setsockopt(descriptor, SOL_SOCKET, SO_SNDBUF, &size, sizeof size);
+}
+
 void enable_reset_on_close(int descriptor) {
   const linger value{.l_onoff = 1, .l_linger = 0};
   setsockopt(descriptor, SOL_SOCKET, SO_LINGER, &value, sizeof value);

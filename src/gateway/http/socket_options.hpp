@@ -10,6 +10,9 @@ namespace ridgecast::http {
 void set_access_category(int descriptor, AccessCategory category);
 /// While `is_corked`, the TCP socket `descriptor` sends only full packets.
 void set_cork(int descriptor, bool is_corked);
+/// Lets one write take a whole segment of two layers. Linux sizes the buffer by the congestion
+/// window, which is small after each pause between segments.
+void enlarge_send_buffer(int descriptor);
 /// Makes a close of the TCP socket `descriptor` discard its unsent bytes and send a reset.
 void enable_reset_on_close(int descriptor);
 /// Makes the TCP socket `descriptor` retransmit a short message six times before it backs off.

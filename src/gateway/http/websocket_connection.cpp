@@ -100,6 +100,8 @@ class WebSocketConnection final : public Connection, public WebSocket {
   bool is_receiver_stalled() override { return client_.get_send_queue().is_receiver_stalled(); }
 
   void set_access_category(AccessCategory category) override {
+    // From now on a queue for the radio limits what this connection gets.
+    if (!category_) enlarge_send_buffer(get_descriptor());
     if (std::exchange(category_, category) != category)
       http::set_access_category(get_descriptor(), category);
   }
