@@ -42,3 +42,25 @@ One pole and 150 browsers that arrive in 20 s. Cells are sessions that play / th
 - The model's costs were guessed from a profile and then compared: 5.7% where the real pole used 4.7% when short, and 10.5% where it used 16.6% with a whole core. A loop that is behind works in larger batches.
 
 **Thinning** came after these figures. Admission then counted thinned rates and the controller full ones, so its floor of 90% rose with each viewer: all 150 played and 21 to 35 stalled. Both now count thinned rates.
+
+## Shedding transfers, and ending sessions only when it helps
+
+**The real pole froze its own viewers.** On 3.4% of a core, 32 of the 34 admitted sessions froze, although each segment had met a buffer of 5 s. Arrivals and 380 refusals a second kept the loop 98% behind, so it ended session after session, to no effect.
+It now ends one only while segments also reach playing browsers with little buffer.
+
+**The simulated pole was frozen by custody.** That rule alone made the last column above worse, so the reading there was right: the cameras' top layers took the CPU.
+From the level at which capture stops, `FetchQueue` now starts one fetch of top layers or repair in 5 s, each face accepts one transfer in 5 s, and a local download waits. I first exempted the whole hand-over, which changed nothing; only its base layer is exempt now.
+
+Sessions that play / that stall, of 150, on seeds 1 to 5. The rows after the first also have a few other changes to the cell.
+
+| design | 1 feed, 2% | 8 feeds, 4.5% | 8 feeds, 3% | 8 feeds, 2% |
+| --- | --- | --- | --- | --- |
+| 38ae53e0 | 79-86 / 1-7 | 144-150 / 2-24 | 36-70 / 1-59 | 1-3 / 0-3 |
+| sessions end only with low buffers | 76-81 / 1-7 | 137-150 / 1-28 | 40-58 / 2-50 | 0-2 / 0-1 |
+| also transfers yield while a browser is admitted | 86-93 / 0-9 | 150 / 0-1 | 114-132 / 1-5 | 75-81 / 23-55 |
+| **also above 70% with no browser** | 86-93 / 0-9 | 150 / 0-1 | 122-131 / 0-4 | 71-76 / 5-39 |
+
+On real daemons at 3.4%, all 200 pages played and none froze, in three runs on an idle host. On the busy one, 169 and 200 played and none froze, where 38ae53e0 had 38 and 133, of which 32 and 13 froze.
+
+**It does not hold at every share.** At 2%, the stalls that I read were nearly all of viewers admitted in the first 10 s of the wave, before the controller's average of 3 s has closed admission and its backlog has drained.
+At 1.7% the real benchmark's clients end with an error, before and after this change, so there is no figure. Pacing admissions from the first lowered ceiling is the next thing to try.

@@ -48,3 +48,25 @@ with `sha256h` instructions, and the NEON `tbl` instructions of the erasure code
 
 docs/daemon-benchmarks.md has the times. The worst gap is the start: 0.1 s to load 224 libraries, for a job of milliseconds. **It is not fixed.** Loading FFmpeg on demand needs a stub for each function,
 or a second program for the media commands, which changes the package and how `emulate` finds its programs.
+
+It was fixed later with a stub for each function (`apps/ridgecast/ffmpeg_stubs.cpp`): 107 ms became 11, and 226 libraries 22. A second program was rejected, because `lineup`, `simulate` and others need a codec only with some arguments.
+
+## A second attempt at half, with capture
+
+The benchmark's pole now overhears 1,800 foreign symbols a second; their filter runs at the sender's cost. In a second it makes about 570 `sendmmsg` calls of four packets, 800 `recvmmsg`, 2,500 `epoll_wait`,
+1,300 `ioctl` and 1,050 `sendmsg`, the last for only 100 segments. Each variant ran three times for 20 s on an idle host, beside the others.
+
+| one change from the first row | % of a core | wake-ups a second | kept |
+| --- | --- | --- | --- |
+| none | 19.5, 17.8, 17.1 | 1,030 | |
+| no capture | 18.4, 16.5, 16.1 | 900 | it costs 1.1 points, so a narrower filter would gain at most 6% |
+| **a send buffer of 416 KiB for pages** | 17.0, 15.7, 16.3 | 860 | yes |
+| a wake-up each 3 ms | 16.1, 15.4, 15.0 | 360 | no: the radio's queue holds 3.5 ms, which these links do not show, and an emulated site would exceed its lag |
+| jemalloc | 18.2, 16.5, 16.9 | 1,040 | no: 13 MB more |
+| those three | 14.8, 13.1, 13.4 | 365 | |
+| the benchmark's access link takes GSO packets | 14.9, 13.6, 13.5 | 940 | no: it changes the benchmark, not the pole |
+
+**Half is missed:** 16.3% with capture against the 20.2% that 1cce79a had without it on another host. The new runs of 1cce79a beside these are void, because none of its pages started under today's benchmark; the cause was not traced.
+The kernel has 10 of the 16 points, about half of them delivery through the bridges. Even with no time in user space the pole would only reach the target, and the three changes together leave 13.4.
+The largest items in user space are the scans of `ResponseQueue::find_min_slack` (about 4%), `malloc` (3.5%), `FlowTable::compute_upstream_bids` and `StationLedger::has_departed` (1.2% each). None was changed.
+The next real gain is a long wake-up interval while no radio's queue waits for a refill. The arm64 check above was not repeated on the package.

@@ -8,7 +8,7 @@ The smallest setup that may answer is one idle 32-core host; several hosts are n
 **The question for several hosts.** One idle host is 60 to 75% busy and keeps the median lag under 1 ms, but the p99 is 20 ms in the bursts after each publication, and its 64 GiB hold only caches of 64 MiB.
 Do eight hosts of 8 cores for the processes, and one for the radios, give a valid run with the scenario's own caches?
 
-**The answer.** **No full-size run was valid:** the p99 lag was at best 12.5 ms, and the limit is 10 ms. One run of 15 minutes, with the power loss, had 0.9958 good sessions. The other, with no fault, had 0.81, because its host lost a third of its CPU time for two minutes.
+**The first answer,** which [the last section](#where-the-lag-arises) replaces. **No full-size run was valid:** the p99 lag was at best 12.5 ms, and the limit is 10 ms. One run of 15 minutes, with the power loss, had 0.9958 good sessions. The other, with no fault, had 0.81, because its host lost a third of its CPU time for two minutes.
 So the real daemons can carry the festival with a radio that is sometimes late, but these figures do not yet replace the simulated ones. [docs/real-site.md](../docs/real-site.md) describes the command.
 
 ## The design
@@ -104,3 +104,57 @@ A host with dedicated cores, or about 48 shared ones, is the next trial.
 
 **The question for a borrowed host.** On an idle host of 32 cores, is the p99 lag the wait for a core, the wake-up of a halted virtual CPU, or the lock of the one queueing discipline that all access links share?
 The development machine has a load of 100, so it cannot tell. One host, runs of 60 s under a profiler with each cause removed in turn, and then two runs of 15 minutes.
+
+**The answer: all three, and first of all the host.** One borrowed host delivered only 20 of its 32 cores to a busy loop. The site collapsed there (0.03 good), as it had in the minutes that gave the 0.81 above, which was a run with no fault.
+So that figure came from the host, and not from the power loss. The runs below are from a second host, with 32 EPYC cores and 62 GiB, and precede the adaptive live delay's becoming the default.
+
+### Short runs
+
+60 or 65 s of seed 11 or 12, one run each. The hypervisor's share varied by itself, so only large differences count. The range is that of the p99 in the periods of 5 s from 35 s on, when the audience has arrived and the caches fill.
+
+| change | hypervisor's share | p99 lag, ms | longest stall, ms |
+| --- | --- | --- | --- |
+| 32 crowd processes in place of 8 | 0.22 to 0.24 | 31 to 144 | 696 |
+| also an `ifb` device for each pole, and no huge pages | 0.14 to 0.20 | 15 to 75 | 640 |
+| that, with all daemons under `SCHED_RR` | 0.04 to 0.09 | 10 to 44 | 21,720: the kernel took 59% of the time, and the crowds starved |
+| real-time priority for the emulator's threads only, and daemons that wake each 2 ms | 0.16 | 12 to 278 | 4,032 |
+| real-time threads, and an idle-priority busy loop on each core | 0.001 | 10 to 32 | 652 |
+| the same with 16 socket threads, but one queueing discipline for all poles | 0.004 | 18 to 97 | 1,408 |
+| `ifb`, 16 real-time socket threads, idle cores that poll (`--poll-idle`); seed 11, then 12 | 0.01 | 10 to 20; 13 to 116 | 696; 1,744 |
+| busy loops, seed 12; crowds at nice 8, then at nice 0 | 0.007 | 33 to 214; 23 to 85 | 2,772; 188 |
+| polling, crowds at nice 0, a tick and a socket interval of 1 ms | 0.002 to 0.007 | 7 to 22 | 124 |
+| **chosen:** a tick of 0.7 ms, a socket interval of 0.5 ms, and captures that wait up to 2.5 ms | 0.01 to 0.03 | 8 to 14, and 31 under the profiler | 156 |
+
+- **Real-time priority alone saturated the host.** Punctual threads pass smaller batches: the emulator went from 3.9 to 6.9 cores, and 50 to 110 daemons waited for a core on average. Batching brought that to 4.5 cores and 16 daemons.
+- The last two rows are equal within the noise. The chosen one reports a drained queue sooner (0.8 against 1.3 ms), which the radio's throughput depends on.
+- A page's first touch costs about 13 µs on these hosts, so filling the caches takes 2 cores for the first 90 s.
+- A page that leaves a pole now sets `IP_MINTTL` in place of a socket filter, whose compilation interrupts every core. That was a guess at the crowds' stalls, and did not remove them; their priority did.
+
+### Runs of 15 minutes
+
+The scenario of [the first runs](#the-runs), with idle cores polling, no Chromium and no custody audit.
+
+| run | valid | sessions | good | kbps | lag p50, p90, p99, ms | longest stall, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| seed 1013 | **yes** | 146,800 | **0.9994** | 845 | 1.6, 3.8, 9.4 | 200 |
+| seed 1012; 40 poles have no power from 300 to 600 s | no | 146,779 | 0.9967 | 807 | 1.5, 3.8, **10.3** | 436 |
+| the same, with captures that wait 1.5 ms and crowds at nice 3; not kept | no | 146,776 | 0.9965 | 823 | 1.5, 2.8, **10.3** | **544** |
+
+No run had a violation. On seed 1013 the p99 was 1.3 ms when a notification left the model and 2.5 ms when it reached a socket's thread. The rest is the captures' wait, and the daemon's own work and wait for a core.
+The poles took 12 cores, the pages 3.6 and the emulator 4.0, and the host was 35 to 45% idle. The margin is thin: the limit is met by 6%, on a host that happened to be quiet.
+**The run with the power loss misses it by 3%,** twice. A shorter wait for captures lowered the p90 and not the p99, so the tail is in the daemons. Less CPU time in the poles, or a larger host, is what it needs.
+
+**These runs have not been compared with `simulate`.** Simulating the same 900 s with footage on 15 threads had reached 53% after 570 s, and was stopped. The comparison of 120 s [above](#beside-simulate) is the only one.
+
+### Memory
+
+Sixteen real poles with 300 pages, eight feeds and caches of 64 MiB, for 6 minutes, with heap profiles. The live heap rose by 3 to 10 MB and then held, nearly all of it packets' buffers; which table holds them was not traced.
+The larger part is fragmentation: evicted layers leave gaps between cached base layers, and no media file fits them. The heap's free space rose from about 10 to 22-31 MB.
+
+| one pole each | RSS at 55 s and at 355 s, MB | page faults | cost |
+| --- | --- | --- | --- |
+| as before | 117, 135; 113, 140 | 60,000 | |
+| `mmap` from 64 KiB | 108, 127 | 1,788,000 | 4,700 faults a second |
+| **`malloc_trim` each 10 s** | 112, 127 | 160,000 | 1.5 ms a call |
+
+With that, the median pole of seed 1013 had 105 MB at 120 s, 109 at 480 s and 111 at 890 s: a growth of 6 MB, where it was 13 to 14. It is still not flat.
