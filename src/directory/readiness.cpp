@@ -78,6 +78,11 @@ void Readiness::on_summary(Neighbor sender, const Summary& summary, bool is_hash
   if (is_ready()) return;
   const bool is_pole = context_.is_pole(sender);
   if (!is_pole && context_.neighbors.get_neighbor_role(sender)) return;
+  if (summary.is_ready) {
+    catch_up_->unready_neighbors.erase(sender);
+  } else if (is_pole) {
+    catch_up_->unready_neighbors.insert(sender);
+  }
   if (summary.is_ready || (!is_hash_known && !catch_up_->reconciled_neighbors.contains(sender))) {
     // A ready neighbour with other records is worth the wait for a handshake under heavy loss.
     const bool may_be_stale = summary.is_ready && !is_hash_known && !catch_up_->is_new_publisher;

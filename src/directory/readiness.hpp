@@ -25,6 +25,10 @@ class Readiness {
   /// Returns true if the replica is ready, or a ready neighbour has vouched for `id` meanwhile.
   bool is_fresh(StreamId id) const;
   void confirm_stream(StreamId id);
+  /// Returns true if this replica and, by its latest summary, the pole `neighbor` are catching up.
+  bool is_catching_up_with(Neighbor neighbor) const {
+    return catch_up_ && catch_up_->unready_neighbors.contains(neighbor);
+  }
   /// Answers for a ready replica. One that has no records may have lost its disk during a
   /// partition, so it reports an unknown stream as not_ready unless enough nodes agree that the
   /// site is new.
@@ -49,6 +53,7 @@ class Readiness {
     /// Missed records may be on their way until then, to this node or to one that it can reach.
     TimePoint extended_until = TimePoint::min();
     std::set<Neighbor> reconciled_neighbors;
+    std::set<Neighbor> unready_neighbors;
     std::set<StreamId> confirmed_streams;
   };
 

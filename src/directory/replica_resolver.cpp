@@ -26,7 +26,9 @@ void ReplicaResolver::advance_lookup(Lookup& lookup, bool is_expired) {
     return answer_when_covered(lookup, is_expired);
   }
   if (is_expired) return lookup.fail_lookup(ErrorCode::not_ready);
-  const std::vector<Neighbor> poles = get_context().list_pole_neighbors();
+  std::vector<Neighbor> poles = get_context().list_pole_neighbors();
+  // Those drop every query. After all poles have restarted, the retries would fill the channel.
+  std::erase_if(poles, std::bind_front(&Readiness::is_catching_up_with, &readiness_));
   if (!poles.empty()) {
     return lookup.ask_pole(poles[(lookup.nonce / 2 + lookup.pole_attempt_count) % poles.size()]);
   }
