@@ -57,6 +57,7 @@ Result<Strategy> create_ablated_strategy(std::string_view mechanism_names) {
                                            {"copies", &options.use_nearby_copies},
                                            {"overhearing", &options.use_overhearing},
                                            {"ranking", &use_ranking},
+                                           {"standing", &options.use_standing_requests},
                                            {"suppression", &options.use_suppression}};
   std::vector<std::string> names;
   for (const std::string& name : boost::split(names, mechanism_names, boost::is_any_of("-"))) {

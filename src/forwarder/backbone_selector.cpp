@@ -66,7 +66,6 @@ class BackboneSelector final : public UpstreamSelector {
       } else if (const auto next_hop = select_next_hop(entry, terms)) {
         if (!selection.search.has_found_target) selection.search.operation.reset();
         if (must_wait_for_slot(entry, *next_hop)) return std::nullopt;
-        router_.expect_reply(*next_hop);
         return next_hop;
       } else if (should_wait_for_route(entry, terms)) {
         return std::nullopt;
@@ -91,6 +90,8 @@ class BackboneSelector final : public UpstreamSelector {
     avoid_neighbor(neighbor, kTransportTuning.delivery_failure_penalty);
     router_.report_delivery_failure(neighbor, stream);
   }
+
+  void expect_reply(Neighbor neighbor) override { router_.expect_reply(neighbor); }
 
   void report_liveness(Neighbor neighbor, bool has_replied) override {
     has_replied ? router_.report_reply(neighbor) : router_.report_silence(neighbor);

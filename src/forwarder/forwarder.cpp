@@ -296,6 +296,8 @@ class Forwarder final : public SegmentTransport {
     if (!status->refusal) part_relay_.on_upstream_message(sender, status->key);
     if (PendingEntry* entry = table_.find_entry(status->key))
       requester_.on_status(*entry, sender, *status);
+    if (status->refusal) standing_requester_.record_failure(sender, status->key.stream);
+    if (status->is_standing && !status->refusal) requester_.on_standing_status(sender, *status);
   }
 
   void on_manifest(Neighbor sender, ByteSpan body, const Buffer& packet) {
@@ -619,8 +621,10 @@ class Forwarder final : public SegmentTransport {
       [this](Neighbor sender) { return node_.router.get_neighbor_role(sender).has_value(); },
       [this](const Stream& stream) { return node_.directory.has_valid_key(stream); },
       is_phone_};
+  StandingRequester standing_requester_{environment_, node_.link, table_, *selector_};
   UpstreamRequester requester_ = create_upstream_requester(
-      node_.config.role, environment_, node_.link, store_, assembler_, *selector_);
+      node_.config.role, environment_, node_.link, store_, assembler_, *selector_,
+      options_.use_standing_requests ? &standing_requester_ : nullptr);
   PartRelay part_relay_{environment_, table_, store_, requester_};
   std::vector<std::unique_ptr<FaceParts>> faces_;
   UnrequestedSymbols unrequested_;

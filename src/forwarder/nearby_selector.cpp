@@ -46,6 +46,7 @@ class NearbySelector final : public UpstreamSelector {
   void report_delivery_failure(Neighbor neighbor, StreamId stream) override {
     fallback_->report_delivery_failure(neighbor, stream);
   }
+  void expect_reply(Neighbor neighbor) override { fallback_->expect_reply(neighbor); }
   void report_liveness(Neighbor neighbor, bool has_replied) override {
     fallback_->report_liveness(neighbor, has_replied);
   }

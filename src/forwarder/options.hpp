@@ -16,6 +16,8 @@ struct ForwarderOptions {
   bool use_overhearing = true;
   /// A pole captures the live segments that its neighbours send to each other.
   bool use_capture = true;
+  /// A pole's request for a live segment stands for the next few segments too.
+  bool use_standing_requests = true;
   /// Apply the airtime controller's ceilings and pauses.
   bool use_admission = true;
   /// Get segments from neighbouring poles' caches and from phones; see journal/nearby-copies.md.

@@ -46,13 +46,13 @@ RequestPipeline::RequestPipeline(Environment& environment, const TransportConfig
       scheduler_(scheduler),
       find_stream_(std::move(find_stream)),
       viewer_quotas_(kMaxPhoneCount,
-                     {kTransportTuning.viewer_token_interval, kMaxPhoneViewerCount + 4}) {}
+                     {kTransportTuning.viewer_token_interval, kMaxPhoneViewerCount + 4}),
+      repeat_timer_(environment.scheduler, [this] { repeat_standing_requests(); }) {}
 
 std::optional<ErrorCode> RequestPipeline::on_request(LinkAddress sender, bool is_phone,
                                                      BlockRequest request) {
   if (request.lifetime == 0s) {
-    if (UnicastDelivery* delivery = unicasts_.find_delivery(sender, request.key))
-      unicasts_.erase_delivery(*delivery);
+    cancel_requests(sender, request);
     return std::nullopt;
   }
   request.is_listener &= !is_phone && can_share_unicasts(scheduler_.get_face().get_properties());
@@ -72,6 +72,11 @@ std::optional<ErrorCode> RequestPipeline::on_request(LinkAddress sender, bool is
         std::min(delivery.admitted_layer_count, request.playback_layer_count);
   delivery.apply_request(request, environment_.now());
   table_.schedule_service(delivery.get_entry());
+  if (request.repeat_delay && request.playback_layer_count > 0 && !is_phone &&
+      can_share_unicasts(scheduler_.get_face().get_properties())) {
+    standing_requests_.add_request(sender, request, environment_.now());
+    repeat_timer_.start_no_later_than(environment_.now());
+  }
   if (scheduler_.try_broadcast(delivery)) return std::nullopt;
   const bool is_paused = environment_.now() < scheduler_.get_face().get_pause().get_end();
   if (is_answered_by_data(delivery, request) || is_prompt_repair(delivery, request, is_paused)) {
@@ -81,6 +86,38 @@ std::optional<ErrorCode> RequestPipeline::on_request(LinkAddress sender, bool is
   }
   unicasts_.on_delivery_updated(delivery);
   return std::nullopt;
+}
+
+void RequestPipeline::cancel_requests(LinkAddress sender, const BlockRequest& request) {
+  const auto [stream, segment] = request.key;
+  if (request.repeat_delay) standing_requests_.erase_request(sender, stream);
+  const SegmentNumber later_count = request.repeat_delay ? kStandingSegmentCount : 0;
+  for (SegmentNumber distance = 0; distance <= later_count; ++distance) {
+    if (UnicastDelivery* delivery = unicasts_.find_delivery(sender, {stream, segment + distance}))
+      unicasts_.erase_delivery(*delivery);
+  }
+}
+
+void RequestPipeline::repeat_standing_requests() {
+  const TimePoint now = environment_.now();
+  Face& face = scheduler_.get_face();
+  for (const auto& [receiver, request, ceiling] : standing_requests_.take_due_repetitions(now)) {
+    if (unicasts_.find_delivery(receiver, request.key) != nullptr) continue;
+    const auto accepted = accept_request(receiver, /*is_phone=*/false, request);
+    if (!accepted) {
+      standing_requests_.erase_request(receiver, request.key.stream);
+      face.send_message(receiver, MessageType::block_status,
+                        encode_block_status({request.key, request.sequence, accepted.error()}));
+      continue;
+    }
+    UnicastDelivery& delivery = **accepted;
+    admit_layers(delivery, request);
+    delivery.apply_request(request, now);
+    delivery.reported_ceiling = ceiling;
+    table_.schedule_service(delivery.get_entry());
+  }
+  if (const TimePoint time = standing_requests_.find_next_repeat_time(); time != TimePoint::max())
+    repeat_timer_.start_at(time);
 }
 
 void RequestPipeline::limit_viewer_count(LinkAddress phone, BlockRequest& request) {

@@ -19,6 +19,10 @@ class RequestPipeline {
   std::optional<ErrorCode> on_request(LinkAddress sender, bool is_phone, BlockRequest request);
 
  private:
+  void cancel_requests(LinkAddress sender, const BlockRequest& request);
+  /// Serves the segments of the standing requests that are due, with no status unless the ceiling
+  /// has changed.
+  void repeat_standing_requests();
   /// Limits the viewers that a phone's request stands for. The count sets prices and the whole
   /// cell's feedback rate, so one phone must not be able to inflate it.
   void limit_viewer_count(LinkAddress phone, BlockRequest& request);
@@ -38,6 +42,8 @@ class RequestPipeline {
   StreamLookup find_stream_;
   TokenBucketTable viewer_quotas_;
   TimePoint transfer_started_at_ = TimePoint::min();
+  StandingRequestTable& standing_requests_ = unicasts_.get_standing_requests();
+  Timer repeat_timer_;
 };
 
 }  // namespace ridgecast

@@ -108,13 +108,28 @@ void UnicastQueue::send_status(UnicastDelivery& delivery) {
   const unsigned held_count = delivery.get_entry().get_complete_layer_count();
   const unsigned next_layer = held_count > 0 ? delivery.find_unsent_layer().value_or(0) : 0;
   const bool is_paused = next_layer > 0 && environment_.now() < face_.get_pause().get_end();
-  face_.send_message(
-      delivery.receiver, MessageType::block_status,
-      encode_block_status({.key = delivery.get_entry().get_key(),
-                           .sequence = delivery.sequence,
-                           .ceiling = delivery.reported_ceiling,
-                           .is_target_stalled = delivery.has_reported_stall,
-                           .has_base_layer = next_layer < held_count && !is_paused}));
+  const SegmentKey key = delivery.get_entry().get_key();
+  const bool is_standing = delivery.get_entry().segment == nullptr &&
+                           delivery.requested_layer_count > 0 && !delivery.terms.is_urgent &&
+                           !delivery.has_reported_stall &&
+                           standing_requests_.try_record_ceiling(delivery.receiver, key.stream,
+                                                                 delivery.reported_ceiling);
+  face_.send_message(delivery.receiver, MessageType::block_status,
+                     encode_block_status({.key = key,
+                                          .sequence = delivery.sequence,
+                                          .ceiling = delivery.reported_ceiling,
+                                          .is_target_stalled = delivery.has_reported_stall,
+                                          .has_base_layer = next_layer < held_count && !is_paused,
+                                          .is_standing = is_standing}));
+  if (!is_standing) return;
+  // The receiver applies the ceiling to its later segments, which may have another.
+  for (SegmentNumber distance = 1; distance <= kStandingSegmentCount; ++distance) {
+    if (UnicastDelivery* later =
+            find_delivery(delivery.receiver, {key.stream, key.segment + distance})) {
+      later->reported_ceiling = delivery.reported_ceiling;
+      table_.schedule_service(later->get_entry());
+    }
+  }
 }
 
 void UnicastQueue::apply_allocation(const FlowTable& flows) {

@@ -2,6 +2,7 @@
 
 #include "forwarder/airtime_pacer.hpp"
 #include "forwarder/base_rate_monitor.hpp"
+#include "forwarder/standing_request_table.hpp"
 #include "forwarder/unicast_delivery.hpp"
 
 namespace ridgecast {
@@ -17,6 +18,7 @@ class UnicastQueue final : public TrafficSource {
   ~UnicastQueue() override { face_.remove_source(*this); }
 
   const Face& get_face() const { return face_; }
+  StandingRequestTable& get_standing_requests() { return standing_requests_; }
   UnicastDelivery* find_delivery(LinkAddress receiver, SegmentKey key) const;
   std::size_t get_delivery_count(LinkAddress receiver) const;
   /// Returns this face's deliveries of `entry`.
@@ -91,6 +93,7 @@ class UnicastQueue final : public TrafficSource {
   /// The deliveries that may have something to send.
   std::vector<UnicastDelivery*> active_deliveries_;
   std::optional<Batch> selected_;
+  StandingRequestTable standing_requests_;
   BaseRateMonitor base_rate_;
 
   /// A token stands for one segment.

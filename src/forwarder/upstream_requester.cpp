@@ -80,7 +80,7 @@ void UpstreamRequester::check_neighbor(PendingEntry& entry) {
   if (status == silent) entry.state.holder_expiry = {};
   // The selector leaves a next hop that does not deliver only if it has another.
   if (status == silent || (status == not_delivering && entry.selection.copy.is_in_use()))
-    change_neighbor(entry, std::nullopt);
+    abandon_neighbor(entry);
 }
 
 void UpstreamRequester::send_request(PendingEntry& entry, const RequestTerms& terms) {
@@ -104,7 +104,20 @@ void UpstreamRequester::send_request(PendingEntry& entry, const RequestTerms& te
     layer_count = std::min(layer_count, entry.selection.copy.layer_count);
   entry.selection.limit_request(request);
   entry.upstream.expiry = terms.expiry;
-  get_recovery_policy(entry).send_request(entry, std::move(request), layer_count);
+  const std::optional<BlockStatus> status = standing_requester_ != nullptr
+                                                ? standing_requester_->cover_request(entry, request)
+                                                : std::nullopt;
+  if (!status)
+    return get_recovery_policy(entry).send_request(entry, std::move(request), layer_count);
+  get_recovery_policy(entry).record_covered_request(entry, *status);
+  apply_ceiling(entry, status->ceiling);
+}
+
+void UpstreamRequester::abandon_neighbor(PendingEntry& entry) {
+  const Neighbor neighbor = *entry.upstream.neighbor;
+  change_neighbor(entry, std::nullopt);
+  if (standing_requester_ != nullptr)
+    standing_requester_->record_failure(neighbor, entry.get_key().stream);
 }
 
 void UpstreamRequester::change_neighbor(PendingEntry& entry, std::optional<Neighbor> neighbor) {
@@ -148,6 +161,15 @@ void UpstreamRequester::on_status(PendingEntry& entry, Neighbor sender, const Bl
   if (upstream.playback_layer_count > 0 && !is_for_others) apply_ceiling(entry, status.ceiling);
 }
 
+void UpstreamRequester::on_standing_status(Neighbor sender, const BlockStatus& status) {
+  if (standing_requester_ == nullptr) return;
+  for (PendingEntry* entry : standing_requester_->record_status(sender, status)) {
+    if (entry->upstream.playback_layer_count == 0) continue;
+    apply_ceiling(*entry, status.ceiling);
+    entry->table.schedule_service(*entry);
+  }
+}
+
 void UpstreamRequester::apply_ceiling(PendingEntry& entry, std::uint8_t ceiling) {
   if (NearbyCopyState& copy = entry.selection.copy; copy.is_in_use()) {
     copy.layer_count = std::clamp<std::uint8_t>(ceiling, 1, copy.layer_count);
@@ -167,7 +189,7 @@ void UpstreamRequester::on_refusal(PendingEntry& entry, ErrorCode reason) {
   const bool is_absent = is_absence(reason);
   if (is_absent && !entry.selection.copy.is_in_use())
     entry.selection.failed_target = entry.selection.target;
-  change_neighbor(entry, std::nullopt);
+  abandon_neighbor(entry);
   increment_saturating(upstream.refusal_count);
   upstream.retry_at = scheduler_.now() + (is_absent ? 0 : upstream.refusal_count) *
                                              kTransportTuning.selection_interval;
@@ -187,6 +209,8 @@ void UpstreamRequester::on_reception(Neighbor sender, const Reception& reception
     return;
   const TimePoint now = scheduler_.now();
   refusal_policy_->record_progress(entry);
+  if (!reception.symbol_layer && standing_requester_ != nullptr)
+    standing_requester_->check_schedule(entry);
   if (reception.symbol_layer == 0U && entry.recovery.has_symbols()) {
     entry.table.get_ingress_schedule().record_reception(entry, now);
     if (!had_symbols) entry.state.record_arrival(entry.get_key().segment, entry.created_at, now);
@@ -198,7 +222,8 @@ void UpstreamRequester::on_reception(Neighbor sender, const Reception& reception
 UpstreamRequester create_upstream_requester(NodeRole role, Environment& environment,
                                             LinkLayer& link, const ContentStore& store,
                                             const BlockAssembler& assembler,
-                                            UpstreamSelector& selector) {
+                                            UpstreamSelector& selector,
+                                            StandingRequester* standing_requester) {
   const Scheduler& scheduler = environment.scheduler;
   if (role == NodeRole::phone) {
     return {scheduler, selector,
@@ -206,7 +231,8 @@ UpstreamRequester create_upstream_requester(NodeRole role, Environment& environm
             create_recovery_policies<PhoneRecovery>(environment, link, assembler, selector)};
   }
   return {scheduler, selector, create_pole_refusal_policy(scheduler, store, selector),
-          create_recovery_policies<BackboneRecovery>(environment, link, assembler, selector)};
+          create_recovery_policies<BackboneRecovery>(environment, link, assembler, selector),
+          standing_requester};
 }
 
 }  // namespace ridgecast

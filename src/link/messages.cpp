@@ -20,6 +20,7 @@ constexpr std::uint8_t kListenerFlag = 1;
 constexpr std::uint8_t kRelayFlag = 2;
 constexpr std::uint8_t kCapturedBlocksFlag = 4;
 constexpr std::uint8_t kNeedsPartsFlag = 8;
+constexpr std::uint8_t kStandingFlag = 128;
 /// A manifest's flags.
 constexpr std::uint8_t kLongBurstsFlag = 1;
 constexpr std::uint8_t kAfterSymbolsFlag = 2;
@@ -149,12 +150,14 @@ Bytes encode_block_request(const BlockRequest& request) {
   writer.write_integer<std::uint8_t>((request.is_listener ? kListenerFlag : 0) |
                                      (request.is_relay ? kRelayFlag : 0) |
                                      (request.has_captured_blocks ? kCapturedBlocksFlag : 0) |
-                                     (request.needs_parts ? kNeedsPartsFlag : 0));
+                                     (request.needs_parts ? kNeedsPartsFlag : 0) |
+                                     (request.repeat_delay ? kStandingFlag : 0));
   write_milliseconds(writer, request.lifetime);
   writer.write_integer(request.viewer_count);
   for (const float bid : request.bids) writer.write_integer(encode_magnitude(bid));
   write_milliseconds(writer, request.pause);
   writer.write_integer(request.target);
+  if (request.repeat_delay) write_milliseconds(writer, *request.repeat_delay);
   for (const auto& [block, mask] : request.missing) {
     writer.write_integer(std::uint64_t{block} << 56 | mask);
   }
@@ -185,11 +188,13 @@ std::optional<BlockRequest> decode_block_request(ByteSpan body) {
   for (float& bid : request.bids) bid = decode_magnitude(reader.read_integer<std::uint8_t>());
   request.pause = read_milliseconds(reader);
   request.target = reader.read_integer<NodeId>();
+  if ((capture_flags & kStandingFlag) != 0) request.repeat_delay = read_milliseconds(reader);
   while (reader.has_more()) {
     const auto word = reader.read_integer<std::uint64_t>();
     request.missing.push_back({static_cast<std::uint8_t>(word >> 56), word & get_full_mask(56)});
   }
-  if (request.lifetime > kMaxRequestLifetime) return std::nullopt;
+  if (request.lifetime > kMaxRequestLifetime || request.repeat_delay > kMaxRequestLifetime)
+    return std::nullopt;
   return accept_if_complete(reader, std::move(request));
 }
 
@@ -200,7 +205,10 @@ Bytes encode_block_status(const BlockStatus& status) {
   writer.write_integer(status.sequence);
   writer.write_integer(status.refusal.value_or(ErrorCode{}));
   writer.write_integer(status.ceiling);
-  const std::uint8_t unicast_mode = status.is_target_stalled ? 3 : status.has_base_layer ? 4 : 0;
+  const std::uint8_t unicast_mode = status.is_target_stalled ? 3
+                                    : status.has_base_layer  ? 4
+                                    : status.is_standing     ? 5
+                                                             : 0;
   writer.write_integer<std::uint8_t>(status.is_repeat ? 2 : status.is_broadcast ? 1 : unicast_mode);
   return body;
 }
@@ -216,9 +224,10 @@ std::optional<BlockStatus> decode_block_status(ByteSpan body) {
   status.is_repeat = mode == 2;
   status.is_target_stalled = mode == 3;
   status.has_base_layer = mode == 4;
+  status.is_standing = mode == 5;
   // A refusal, and nothing else, has ceiling 0.
   if (code > ErrorCode::storage_failure) return std::nullopt;
-  if (mode > 4 || status.refusal.has_value() != (status.ceiling == 0)) return std::nullopt;
+  if (mode > 5 || status.refusal.has_value() != (status.ceiling == 0)) return std::nullopt;
   return accept_if_complete(reader, status);
 }
 

@@ -47,6 +47,9 @@ struct ManifestHeader {
   bool is_after_symbols = false;
 };
 
+/// How many further segments a standing request asks for.
+inline constexpr SegmentNumber kStandingSegmentCount = 4;
+
 /// Asks for one segment, and replaces the sender's earlier request for it.
 struct BlockRequest {
   struct MissingPackets {
@@ -91,6 +94,10 @@ struct BlockRequest {
   bool has_captured_blocks = false;
   /// The request also stands for the segment's parts; see PartRelay. It counts only from a pole.
   bool needs_parts = false;
+  /// Makes this a standing request: the receiver repeats it for the next segment after this time,
+  /// and for each further one a segment duration later. With a zero `lifetime`, it cancels the
+  /// sender's standing request, and the requests for all segments from this one up.
+  std::optional<Duration> repeat_delay;
 
   /// Returns false if the request only asks again for lost packets.
   bool is_initial() const { return !has_manifest || sequence == 1; }
@@ -114,6 +121,9 @@ struct BlockStatus {
   /// The sender has the whole base layer or, for a requester that has it, the next layer, which is
   /// not paused. Only a unicast status has this flag.
   bool has_base_layer = false;
+  /// The sender has the requester's standing request, and `ceiling` applies to the later segments
+  /// too. Only a unicast status for a segment that has not begun to arrive has this flag.
+  bool is_standing = false;
 };
 
 /// A phone's query for a neighbouring phone that can supply `key`, or the offer that answers it.
