@@ -53,7 +53,7 @@ class Forwarder final : public SegmentTransport {
                                });
     if (is_phone_) return;
     for (const auto& face : faces_) face->scheduler.start_updates();
-    node.router.set_successor_listener([this] { reroute_unanswered_requests(); });
+    node.router.set_successor_listener([this] { reroute_requests(); });
     node.router.set_airtime_report_handler([this](Neighbor sender, ByteSpan bytes) {
       const auto report = decode_airtime_report(bytes);
       if (!report) return environment_.counters.increment("drop.malformed_airtime_report");
@@ -376,10 +376,13 @@ class Forwarder final : public SegmentTransport {
     for (const auto& [key, entry] : table_.get_entries()) entry->schedule_retry();
   }
 
-  void reroute_unanswered_requests() {
+  void reroute_requests() {
     for (const auto& [key, entry] : table_.get_entries()) {
       const std::optional<Neighbor>& neighbor = entry->upstream.neighbor;
-      if (neighbor && entry->recovery.is_unanswered() && !entry->selection.copy.is_in_use() &&
+      const bool needs_base_layer =
+          entry->upstream.playback_layer_count > 0 && entry->get_complete_layer_count() == 0;
+      if (neighbor && (entry->recovery.is_unanswered() || needs_base_layer) &&
+          !entry->selection.copy.is_in_use() &&
           !node_.router.is_successor(entry->selection.target, *neighbor))
         entry->schedule_retry();
     }

@@ -7,6 +7,19 @@
 #include "link/tuning.hpp"
 
 namespace ridgecast {
+namespace {
+
+/// Returns the highest busy ratio that the mesh's own senders sustain for a few samples: that of
+/// full aggregates with the shortest waits between them.
+double compute_max_mesh_busy_ratio(const LinkProperties& link) {
+  constexpr double kMinWaitSeconds = 54e-6;
+  constexpr double kMinRatio = 0.975;
+  const double seconds =
+      static_cast<double>(link.aggregation_frames) * compute_unicast_seconds(link);
+  return std::max(seconds / (seconds + kMinWaitSeconds), kMinRatio);
+}
+
+}  // namespace
 
 void ChannelEstimator::TcpTotals::apply_decay(double factor) {
   frame_count *= factor;
@@ -96,6 +109,9 @@ const ChannelState& ChannelEstimator::get_state(const LinkProperties& link, Time
     // promptly.
     const bool is_saturated = link.is_backbone_radio() && state_.contenders.can_be_many() &&
                               busy_seconds > kLinkTuning.saturated_busy_ratio * interval;
+    const bool has_no_idle_time =
+        is_saturated && busy_seconds > compute_max_mesh_busy_ratio(link) * interval;
+    state_.jam_time = has_no_idle_time ? state_.jam_time + (now - previous->time) : 0s;
     const double saturation_step = interval / to_seconds(kLinkTuning.saturation_time);
     state_.saturation = std::clamp(
         state_.saturation + (is_saturated ? saturation_step : -saturation_step), 0.0, 1.0);

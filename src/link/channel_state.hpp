@@ -63,6 +63,9 @@ struct ChannelState {
   /// On a backbone radio with many contenders, rises from 0 to 1 in a second with almost no idle
   /// time, and falls as fast otherwise. The bursts of an ordinary load stay below 0.5.
   double saturation = 0;
+  /// For how long every sample of a backbone radio has had less idle time than the backoffs of the
+  /// mesh's own senders leave, however overloaded they are.
+  Duration jam_time{};
   /// The share of the time in which enhancement layers were paused.
   double pause_ratio = 0;
   /// The estimated share of the time in which this face transmitted, without the gateway's TCP.
@@ -74,6 +77,9 @@ struct ChannelState {
   /// ratio.
   std::size_t neighbor_count = 0;
   AirtimeReport neighbor_total;
+
+  /// Returns true if a foreign transmitter leaves this node almost no turns.
+  bool is_jammed() const { return jam_time >= kMinJamTime; }
 
   /// Returns the share of the channel that this node's and its neighbours' base layers take.
   double compute_base_airtime() const {
@@ -91,6 +97,7 @@ struct ChannelState {
     const double ratio = std::max(contenders.max_count / kMaxLocalContenderCount, 1.0);
     return 1 / (ratio * ratio);
   }
+  static constexpr Duration kMinJamTime = 250ms;
   static constexpr double kMaxLocalContenderCount = 144;
   /// The radio's retries of one frame can take over 1 s on a saturated channel.
   static constexpr Duration kMaxSaturationDelay = 1500ms;

@@ -101,7 +101,10 @@ void Face::transmit_frame(LinkAddress destination, Frame frame) {
   const bool may_block = get_properties().is_backbone_radio() && !get_properties().is_access &&
                          category_ == AccessCategory::best_effort &&
                          estimator_.get_stations().is_silent(address, environment_.now());
-  last_category_ = may_block ? AccessCategory::video : category_;
+  // In a jam that takes seconds, and the neighbours must hear of the jam at once.
+  const bool is_jam_report =
+      address == kBroadcastAddress && is_contended_backbone() && get_channel().jam_time > 0s;
+  last_category_ = may_block || is_jam_report ? AccessCategory::video : category_;
   const bool is_aggregated = address == last_destination_ && device_.get_unicast_queue_depth() > 0;
   estimator_.record_transmission_time(estimate_transmission_time(
       get_properties(), address == kBroadcastAddress, frame.get_wire_size(), is_aggregated));

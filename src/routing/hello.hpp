@@ -13,7 +13,7 @@ struct HelloHeader {
   NodeId sender{};
   /// The mean time until the sender's next hello.
   Duration interval{};
-  /// The recent share of the time in which the sender's channel was idle.
+  /// The recent share of the time in which the sender's channel was idle; 0 if it is jammed.
   double idle_ratio = 1;
   /// The sender's ChannelState::transmit_ratio.
   double transmit_ratio = 0;

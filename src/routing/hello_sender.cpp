@@ -36,6 +36,16 @@ void HelloSender::send_probe_reply(Neighbor neighbor) {
   secure_link_.send_records(neighbor, records, ControlClass::reply);
 }
 
+void HelloSender::announce_jams() {
+  for (std::size_t face = 0; face < link_.get_face_count(); ++face) {
+    if (!link_.get_properties(face).is_backbone_radio()) continue;
+    const ChannelState& channel = link_.get_channel(face);
+    if (!channel.is_jammed() || channel.jam_time >= 2 * kTuning.hello_interval) continue;
+    environment_.counters.increment("routing.jam_hellos");
+    broadcast_hello(face);
+  }
+}
+
 void HelloSender::broadcast_hello(FaceId face) {
   Bytes records;
   if (neighbors_.count_adjacencies(face) > 0) records = encode_hello_(face);
@@ -66,10 +76,10 @@ bool HelloSender::is_unanswered_tunnel(FaceId face) const {
 
 Bytes HelloSender::encode_header(FaceId face) {
   const ChannelState& channel = link_.get_channel(face);
-  return encode_record(
-      RecordType::hello_header,
-      encode_hello_header({local_id_, steady_intervals_[face], 1 - channel.recent_busy_ratio,
-                           channel.transmit_ratio}));
+  return encode_record(RecordType::hello_header,
+                       encode_hello_header({local_id_, steady_intervals_[face],
+                                            channel.is_jammed() ? 0 : 1 - channel.recent_busy_ratio,
+                                            channel.transmit_ratio}));
 }
 
 }  // namespace ridgecast::routing

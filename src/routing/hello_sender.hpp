@@ -18,6 +18,8 @@ class HelloSender {
   Duration get_interval(FaceId face) const { return steady_intervals_[face]; }
   /// The reply has a hello, which replaces the broadcasts that the neighbour lost.
   void send_probe_reply(Neighbor neighbor);
+  /// Sends a hello at once on each face whose jam has just begun.
+  void announce_jams();
 
  private:
   void broadcast_hello(FaceId face);

@@ -52,8 +52,10 @@ void LinkCostEstimator::record_channel(const ChannelState& channel, double peer_
   if (!can_detour || !unsaturated_at_ || channel.recent_busy_ratio <= saturated_busy_ratio_)
     unsaturated_at_ = now;
   // A shorter saturation can be the burst of one segment.
-  is_overloaded_ = now > *unsaturated_at_ + kTuning.hello_interval &&
-                   channel.pause_ratio > kTuning.min_pause_ratio;
+  const bool is_saturation_lasting = now > *unsaturated_at_ + kTuning.hello_interval &&
+                                     channel.pause_ratio > kTuning.min_pause_ratio;
+  const bool is_jammed = can_detour && (channel.is_jammed() || peer_busy_ratio >= 1);
+  is_overloaded_ = is_saturation_lasting || is_jammed;
   if (is_overloaded_ && damper_.get_penalty_factor() == 1)
     damper_.record_outage(kTuning.suppress_score);
 }

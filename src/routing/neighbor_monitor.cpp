@@ -11,7 +11,7 @@ namespace {
 /// Above this busy ratio, a suspicion starts no probes of or by other nodes. Their replies would be
 /// late too, so each suspicion would cause several more, until probes fill the channel.
 constexpr double kMaxSpreadingBusyRatio = 0.82;
-/// Above this lasting busy ratio, a request starts no probes of a neighbour whose hellos arrive.
+/// Above this busy ratio, a request starts no probes of a neighbour whose hellos arrive.
 constexpr double kMaxProbingBusyRatio = 0.7;
 
 }  // namespace
@@ -45,6 +45,7 @@ NeighborMonitor::NeighborMonitor(Environment& environment, MessageLink& link, Tr
   neighbors.add_observer([this](AdjacencyEvent event, const Adjacency& adjacency) {
     link_.set_link_lossy(adjacency.neighbor,
                          event != AdjacencyEvent::removed && is_lossy(adjacency));
+    if (event == AdjacencyEvent::cost_changed) listeners_.successor_listener();
   });
   secure_link.set_handler(RecordType::silence_notice,
                           [this](Adjacency&, ByteReader& value) { on_silence_notice(value); });
@@ -60,7 +61,8 @@ void NeighborMonitor::expect_reply(Neighbor neighbor) {
   if (!adjacency || needs_probe(*adjacency)) return;
   // On a busy channel, probes for every late reply would make the replies later still.
   const ChannelState& channel = link_.get_channel(neighbor.face);
-  if (channel.contenders.can_be_many() && channel.busy_ratio > kMaxProbingBusyRatio &&
+  if (channel.contenders.can_be_many() &&
+      std::max(channel.busy_ratio, channel.recent_busy_ratio) > kMaxProbingBusyRatio &&
       environment_.now() <
           adjacency->last_heard_at + kTuning.missed_hello_limit * kTuning.hello_interval)
     return;
@@ -182,6 +184,7 @@ bool NeighborMonitor::is_lossy(const Adjacency& adjacency) const {
 
 void NeighborMonitor::check_adjacencies() {
   probe_timer_.start_after(kTuning.round_trip_timeout);
+  hellos_.announce_jams();
   for (auto& [neighbor, adjacency] : neighbors_.get_adjacencies()) {
     const ChannelState& channel = link_.get_channel(neighbor.face);
     const double peer_busy_ratio = 1 - adjacency.idle_ratio;

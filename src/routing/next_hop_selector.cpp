@@ -16,10 +16,15 @@ std::optional<Neighbor> NextHopSelector::select_next_hop(NodeId destination,
 
 bool NextHopSelector::is_successor(NodeId destination, Neighbor neighbor) const {
   const Route* route = table_.find_route(destination);
-  return route &&
-         std::ranges::any_of(table_.list_successors(*route, {}), [&](const Candidate& successor) {
-           return successor.adjacency->neighbor == neighbor;
-         });
+  if (!route) return false;
+  const std::vector<Candidate> successors = table_.list_successors(*route, {});
+  const auto get_penalty = [](const Candidate& successor) {
+    return successor.adjacency->estimator.get_penalty_factor();
+  };
+  return std::ranges::any_of(successors, [&](const Candidate& successor) {
+    return successor.adjacency->neighbor == neighbor &&
+           get_penalty(successor) == get_penalty(std::ranges::min(successors, {}, get_penalty));
+  });
 }
 
 }  // namespace ridgecast::routing

@@ -148,9 +148,11 @@ class NextHopPolicy {
   virtual std::optional<Neighbor> find_tree_parent(StreamId /*stream*/, NodeId /*origin*/) const {
     return std::nullopt;
   }
-  /// Returns true if `neighbor` is one of the next hops that select_next_hop() chooses among.
+  /// Returns true if `neighbor` is one of the next hops that select_next_hop() chooses among, and
+  /// no other has a lower penalty for outages.
   virtual bool is_successor(NodeId destination, Neighbor neighbor) const = 0;
-  /// `listener` runs when a neighbour becomes suspect, or the route to a publisher changes.
+  /// `listener` runs when a neighbour becomes suspect, or a link's cost or the route to a
+  /// publisher changes.
   virtual void set_successor_listener(std::function<void()> listener) = 0;
   /// Records that this node receives or originates `stream`. The record lasts a few seconds.
   virtual void mark_stream_carried(StreamId stream, NodeId origin) = 0;

@@ -80,9 +80,12 @@ void SeqnoRequester::on_request(const Adjacency& sender, Request request) {
 
 void SeqnoRequester::on_route_changed(const Route& route) {
   const auto pending = pending_.find(route.destination);
-  if (pending == pending_.end() || route.seqno < pending->second.seqno) return;
-  pending_.erase(pending);
-  exchange_.advertise_urgently(route);
+  if (pending != pending_.end() && route.seqno >= pending->second.seqno) {
+    pending_.erase(pending);
+    exchange_.advertise_urgently(route);
+  }
+  // Viewers cannot wait until the next use of the route, or the next scan.
+  if (!route.is_pole && !route.is_refinement && has_better_candidate(route)) request_seqno(route);
 }
 
 void SeqnoRequester::enqueue_request(const Adjacency& next_hop, const Request& request) {
