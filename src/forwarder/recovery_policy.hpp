@@ -21,6 +21,8 @@ class RecoveryPolicy {
 
   /// Advances the retry time if the request must be renewed in order to last until `expiry`.
   virtual void schedule_renewal(PendingEntry& /*entry*/, TimePoint /*expiry*/) {}
+  /// See Face::is_congested().
+  bool is_congested() { return face_.is_congested(); }
   /// Returns the status of the neighbour of `entry`, whose request is due, and reports a failure.
   NeighborStatus check_neighbor(PendingEntry& entry);
   /// Returns true if the request that is due is unnecessary. Otherwise it may adjust `terms`.

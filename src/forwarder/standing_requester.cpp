@@ -17,12 +17,11 @@ constexpr Duration kMaxSilence = 1200ms;
 /// Encodes what must not change while a standing request lasts.
 Bytes encode_terms(const PendingEntry& entry, BlockRequest request) {
   request.key.segment = 0;
-  request.established_layer_count = 0;
+  request.playback_layer_count = request.established_layer_count = 0;
   request.lifetime = {};
   request.viewer_count = 0;
   request.bids = {};
   request.is_listener = entry.is_listener;
-  request.is_relay = entry.state.is_relayed;
   return encode_block_request(request);
 }
 
@@ -46,9 +45,13 @@ std::optional<BlockStatus> StandingRequester::cover_request(PendingEntry& entry,
   standing.newest_segment = segment;
   Bytes terms = encode_terms(entry, request);
   const SegmentNumber distance = segment - standing.sent_segment;
+  const bool is_current = (request.playback_layer_count == standing.layer_count &&
+                           entry.state.is_relayed == standing.is_relay &&
+                           !have_bids_changed(standing.bids, request.bids)) ||
+                          link_.get_face(entry.upstream.neighbor->face).is_congested();
   if (standing.ceiling > 0 && entry.recovery.get_sequence() == 0 && distance > 0 &&
-      distance <= kStandingSegmentCount && terms == standing.terms &&
-      !have_bids_changed(standing.bids, request.bids)) {
+      distance <= kStandingSegmentCount && terms == standing.terms && is_current) {
+    entry.upstream.playback_layer_count = standing.layer_count;
     entry.upstream.expiry =
         std::min(entry.upstream.expiry, standing.expiry + distance * kSegmentDuration);
     environment_.counters.increment("forwarder.covered_requests");
@@ -56,6 +59,8 @@ std::optional<BlockStatus> StandingRequester::cover_request(PendingEntry& entry,
   }
   standing.terms = std::move(terms);
   standing.bids = request.bids;
+  standing.layer_count = request.playback_layer_count;
+  standing.is_relay = entry.state.is_relayed;
   standing.sent_segment = segment;
   standing.sequence = entry.recovery.get_sequence() + 1;
   standing.expiry = entry.upstream.expiry;

@@ -37,7 +37,10 @@ class StandingRequester {
   struct Request {
     /// The encoded terms that must be equal for each segment.
     Bytes terms;
+    /// Those that need no renewal on a congested channel.
     LayerBids bids{};
+    std::uint8_t layer_count = 0;
+    bool is_relay = false;
     /// The segment for which the request was sent, its sequence and its expiry.
     SegmentNumber sent_segment = 0;
     std::uint8_t sequence = 0;

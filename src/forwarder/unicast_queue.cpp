@@ -414,8 +414,11 @@ void UnicastQueue::record_overheard(const UnicastDelivery& delivery, unsigned la
 }
 
 void UnicastQueue::on_delivery_updated(UnicastDelivery& delivery) {
-  if ((delivery.requested_layer_count > 0 && delivery.get_ceiling() != delivery.reported_ceiling) ||
-      (delivery.is_target_stalled() && !delivery.has_reported_stall))
+  // On a congested channel, a new ceiling waits to share the base layer's aggregate.
+  const bool has_new_ceiling =
+      delivery.requested_layer_count > 0 && delivery.get_ceiling() != delivery.reported_ceiling &&
+      (delivery.get_entry().get_complete_layer_count() > 0 || !face_.is_congested());
+  if (has_new_ceiling || (delivery.is_target_stalled() && !delivery.has_reported_stall))
     send_status(delivery);
   if (delivery.get_entry().segment == nullptr) return;
   face_.schedule_poll();

@@ -31,7 +31,12 @@ auto create_recovery_policies(Environment& environment, LinkLayer& link,
 void UpstreamRequester::update_request(PendingEntry& entry, const RequestTerms& terms) {
   UpstreamRequest& upstream = entry.upstream;
   if (upstream.neighbor) get_recovery_policy(entry).schedule_renewal(entry, terms.expiry);
-  if (scheduler_.now() >= upstream.retry_at || exceeds_request(terms, upstream))
+  // On a congested channel, more layers or urgency are worth no request until the base layer is
+  // here.
+  const bool can_wait = upstream.neighbor && upstream.playback_layer_count > 0 &&
+                        terms.transfer_layer_count == 0 && entry.get_complete_layer_count() == 0 &&
+                        get_recovery_policy(entry).is_congested();
+  if (scheduler_.now() >= upstream.retry_at || (!can_wait && exceeds_request(terms, upstream)))
     advance_request(entry, terms);
   entry.table.schedule_service(entry, upstream.retry_at);
 }

@@ -9,6 +9,8 @@ namespace ridgecast {
 namespace {
 
 constexpr std::size_t kPacketQueueBytes = std::size_t{4} << 20;
+/// A pause on an idler channel comes from losses, or from another area.
+constexpr double kMinCongestedBusyRatio = 0.5;
 
 auto find_addressee(auto& addressees, LinkAddress address) {
   return std::find_if(addressees.begin(), addressees.end(),
@@ -32,6 +34,11 @@ const ChannelState& Face::get_channel() {
   estimator_.add_statistics(device_.get_statistics());
   estimator_.record_pause_time(pause_.get_total_time(environment_.now()));
   return estimator_.get_state(get_properties(), environment_.now());
+}
+
+bool Face::is_congested() {
+  return is_contended_backbone() && environment_.now() < pause_.get_end() &&
+         get_channel().recent_busy_ratio > kMinCongestedBusyRatio;
 }
 
 bool Face::has_failed_since(LinkAddress neighbor, TimePoint time) {

@@ -34,6 +34,9 @@ class Face {
     return get_properties().is_backbone_radio() && !get_properties().is_access &&
            estimator_.get_contenders().can_be_many();
   }
+  /// Returns true if such a radio is so busy with base layers that a message about anything else
+  /// would only delay them.
+  bool is_congested();
   ChannelEstimator& get_estimator() { return estimator_; }
   PauseController& get_pause() { return pause_; }
   /// See StationMonitor::has_failed_since().
