@@ -78,13 +78,6 @@ void RecoveryPolicy::send_request(PendingEntry& entry, BlockRequest request, uns
   entry.upstream.retry_at = compute_retry_time(entry);
 }
 
-void RecoveryPolicy::record_covered_request(PendingEntry& entry, const BlockStatus& status) {
-  entry.recovery.record_request(environment_.now());
-  entry.recovery.record_status(status, false, environment_.now());
-  entry.recovery.record_reply();
-  entry.upstream.retry_at = compute_repair_time(entry);
-}
-
 void RecoveryPolicy::send_cancellation(const PendingEntry& entry) {
   if (entry.recovery.is_group_member()) return;
   face_.send_message(entry.upstream.neighbor->address, MessageType::block_request,

@@ -30,8 +30,6 @@ class RecoveryPolicy {
   virtual bool try_omit_request(PendingEntry& entry, RequestTerms& terms, bool is_first) = 0;
   /// Adds to `request` what `entry` lacks of its lowest `layer_count` layers, and sends it.
   void send_request(PendingEntry& entry, BlockRequest request, unsigned layer_count);
-  /// Records a request that a standing one covers, as if it had been sent and got `status`.
-  void record_covered_request(PendingEntry& entry, const BlockStatus& status);
   void send_cancellation(const PendingEntry& entry);
 
   /// Returns false, and ignores `status`, if it is a notice for other receivers.

@@ -73,6 +73,7 @@ std::optional<ErrorCode> RequestPipeline::on_request(LinkAddress sender, bool is
   delivery.apply_request(request, environment_.now());
   table_.schedule_service(delivery.get_entry());
   if (request.repeat_delay && request.playback_layer_count > 0 && !is_phone &&
+      !delivery.get_entry().is_part() &&
       can_share_unicasts(scheduler_.get_face().get_properties())) {
     standing_requests_.add_request(sender, request, environment_.now());
     repeat_timer_.start_no_later_than(environment_.now());

@@ -33,8 +33,8 @@ bool have_bids_changed(const LayerBids& previous, const LayerBids& current) {
 
 }  // namespace
 
-std::optional<BlockStatus> StandingRequester::cover_request(PendingEntry& entry,
-                                                            BlockRequest& request) {
+std::optional<std::uint8_t> StandingRequester::cover_request(PendingEntry& entry,
+                                                             BlockRequest& request) {
   if (!can_stand(entry, request)) return std::nullopt;
   const TimePoint now = environment_.now();
   const SegmentNumber segment = entry.segment_number;
@@ -55,7 +55,7 @@ std::optional<BlockStatus> StandingRequester::cover_request(PendingEntry& entry,
     entry.upstream.expiry =
         std::min(entry.upstream.expiry, standing.expiry + distance * kSegmentDuration);
     environment_.counters.increment("forwarder.covered_requests");
-    return BlockStatus{.key = request.key, .sequence = 1, .ceiling = standing.ceiling};
+    return standing.ceiling;
   }
   standing.terms = std::move(terms);
   standing.bids = request.bids;
@@ -78,7 +78,7 @@ bool StandingRequester::can_stand(const PendingEntry& entry, const BlockRequest&
   const StreamState& state = entry.state;
   if (!state.stream->is_running_feed() || request.playback_layer_count == 0 ||
       request.transfer_layer_count > 0 || request.is_urgent ||
-      request.target != state.stream->origin || entry.segment != nullptr ||
+      request.target != state.stream->origin || entry.segment != nullptr || entry.is_part() ||
       entry.selection.copy.is_in_use())
     return false;
   // On a slow path, the requests' times keep the bursts of successive hops apart.

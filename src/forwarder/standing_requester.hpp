@@ -21,9 +21,9 @@ class StandingRequester {
         feedback_(feedback),
         timer_(environment.scheduler, [this] { check_requests(); }) {}
 
-  /// Returns the status that the neighbour of `entry` would send for `request`, if a standing
+  /// Returns the ceiling that the neighbour of `entry` grants for `request`, if a standing
   /// request covers it. Otherwise `request` must be sent, and may have become a standing one.
-  std::optional<BlockStatus> cover_request(PendingEntry& entry, BlockRequest& request);
+  std::optional<std::uint8_t> cover_request(PendingEntry& entry, BlockRequest& request);
   /// Takes a status that has `is_standing`. Returns the later entries to which its ceiling applies.
   std::vector<PendingEntry*> record_status(Neighbor sender, const BlockStatus& status);
   /// Stops relying on `neighbor`, which has refused a request for `stream` or failed to serve it.

@@ -110,8 +110,8 @@ void UnicastQueue::send_status(UnicastDelivery& delivery) {
   const bool is_paused = next_layer > 0 && environment_.now() < face_.get_pause().get_end();
   const SegmentKey key = delivery.get_entry().get_key();
   const bool is_standing = delivery.get_entry().segment == nullptr &&
-                           delivery.requested_layer_count > 0 && !delivery.terms.is_urgent &&
-                           !delivery.has_reported_stall &&
+                           delivery.requested_layer_count > 0 && !delivery.get_entry().is_part() &&
+                           !delivery.terms.is_urgent && !delivery.has_reported_stall &&
                            standing_requests_.try_record_ceiling(delivery.receiver, key.stream,
                                                                  delivery.reported_ceiling);
   face_.send_message(delivery.receiver, MessageType::block_status,

@@ -109,13 +109,13 @@ void UpstreamRequester::send_request(PendingEntry& entry, const RequestTerms& te
     layer_count = std::min(layer_count, entry.selection.copy.layer_count);
   entry.selection.limit_request(request);
   entry.upstream.expiry = terms.expiry;
-  const std::optional<BlockStatus> status = standing_requester_ != nullptr
-                                                ? standing_requester_->cover_request(entry, request)
-                                                : std::nullopt;
-  if (!status)
+  const std::optional<std::uint8_t> ceiling =
+      standing_requester_ != nullptr ? standing_requester_->cover_request(entry, request)
+                                     : std::nullopt;
+  if (!ceiling)
     return get_recovery_policy(entry).send_request(entry, std::move(request), layer_count);
-  get_recovery_policy(entry).record_covered_request(entry, *status);
-  apply_ceiling(entry, status->ceiling);
+  record_implied_request(entry);
+  apply_ceiling(entry, *ceiling);
 }
 
 void UpstreamRequester::abandon_neighbor(PendingEntry& entry) {

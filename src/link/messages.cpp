@@ -147,11 +147,10 @@ Bytes encode_block_request(const BlockRequest& request) {
       (request.is_repair ? kRepairFlag : 0) | (request.is_unicast_only ? kUnicastOnlyFlag : 0) |
       (request.is_after_broadcast ? kAfterBroadcastFlag : 0) |
       (request.has_manifest ? kHasManifestFlag : 0));
-  writer.write_integer<std::uint8_t>((request.is_listener ? kListenerFlag : 0) |
-                                     (request.is_relay ? kRelayFlag : 0) |
-                                     (request.has_captured_blocks ? kCapturedBlocksFlag : 0) |
-                                     (request.needs_parts ? kNeedsPartsFlag : 0) |
-                                     (request.repeat_delay ? kStandingFlag : 0));
+  writer.write_integer<std::uint8_t>(
+      (request.is_listener ? kListenerFlag : 0) | (request.is_relay ? kRelayFlag : 0) |
+      (request.has_captured_blocks ? kCapturedBlocksFlag : 0) |
+      (request.needs_parts ? kNeedsPartsFlag : 0) | (request.repeat_delay ? kStandingFlag : 0));
   write_milliseconds(writer, request.lifetime);
   writer.write_integer(request.viewer_count);
   for (const float bid : request.bids) writer.write_integer(encode_magnitude(bid));

@@ -52,6 +52,21 @@ TEST_F(SaturationDelayTest, FollowsAJamButNotTheBurstsOfSegments) {
   EXPECT_EQ(get_delay(), 0s);
 }
 
+TEST_F(SaturationDelayTest, OnlyAChannelWithLessIdleTimeThanTheMeshLeavesIsJammed) {
+  radio.properties.unicast_mbps = 400;
+  run_busy_for(2s, 0.965);
+  EXPECT_FALSE(face.get_channel().is_jammed());
+  run_busy_for(300ms, 0.985);
+  EXPECT_TRUE(face.get_channel().is_jammed());
+  face.send_message(kBroadcastAddress, MessageType::routing, {});
+  run_blocked_for(1ms);
+  EXPECT_EQ(radio.frames.at(0).category, AccessCategory::video);
+  // The long aggregates of a slow radio leave as little.
+  radio.properties.unicast_mbps = 50;
+  run_busy_for(1s, 0.985);
+  EXPECT_FALSE(face.get_channel().is_jammed());
+}
+
 TEST_F(SaturationDelayTest, IsZeroWithFewContenders) {
   face.get_estimator().set_contenders({.max_count = 20});
   run_busy_for(2s, 0.95);

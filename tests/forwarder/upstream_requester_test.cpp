@@ -59,6 +59,26 @@ TEST_F(UpstreamRequesterTest, SendsAnotherRequestOnlyForAWaiterThatNeedsMore) {
   EXPECT_EQ(requests[1].second.playback_layer_count, 3);
 }
 
+TEST_F(UpstreamRequesterTest, AsksACongestedChannelForMoreLayersOnlyAfterThePause) {
+  face.get_estimator().set_contenders({.max_count = 72});
+  for (int sample = 0; sample < 10; ++sample) {
+    run_blocked_for(100ms);
+    radio.statistics.sampled_at = scheduler.now();
+    radio.statistics.busy_time += 85ms;
+    face.get_channel();
+  }
+  face.get_pause().extend_pause(50ms, scheduler.now());
+  update_for(2ms);
+  receive_status(std::nullopt, 4);
+  const LocalFetch larger(environment, table, {.stream = stream, .layer_count = 3},
+                          [](const auto&) {});
+  update_for(40ms);
+  EXPECT_EQ(requests.size(), 1);
+  update_for(20ms);
+  ASSERT_EQ(requests.size(), 2);
+  EXPECT_EQ(requests[1].second.playback_layer_count, 3);
+}
+
 TEST_F(UpstreamRequesterTest, RepeatsTheRequestAndThenReplacesASilentNeighbor) {
   update_for(200ms);
   EXPECT_GE(requests.size(), 3);

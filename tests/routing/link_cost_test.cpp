@@ -51,6 +51,19 @@ TEST_F(LinkCostTest, DriftAndCollisionsDoNotChangeCost) {
   }
 }
 
+TEST_F(LinkCostTest, AJamAtEitherEndRaisesTheCostAtOnce) {
+  LinkCostEstimator peer_estimator = estimator;
+  estimator.record_channel({.jam_time = 200ms}, 0, TimePoint{10s});
+  EXPECT_EQ(estimator.get_cost(), nominal_cost);
+  estimator.record_channel({.jam_time = 300ms}, 0, TimePoint{10100ms});
+  EXPECT_GT(estimator.get_cost(), 4 * nominal_cost);
+
+  peer_estimator.record_channel({}, 0.96, TimePoint{10s});
+  EXPECT_EQ(peer_estimator.get_cost(), nominal_cost);
+  peer_estimator.record_channel({}, 1, TimePoint{10100ms});
+  EXPECT_GT(peer_estimator.get_cost(), 4 * nominal_cost);
+}
+
 TEST_F(LinkCostTest, HeavyLossRaisesCostUntilItEnds) {
   EXPECT_LE(apply_loss(0.85, 60), 2);
   EXPECT_GT(estimator.get_cost(), 2 * nominal_cost);
