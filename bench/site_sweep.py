@@ -64,6 +64,7 @@ class SiteResult:
     passes_control: bool
     kbps: float
     violation_count: int
+    herd_swing_count: int
     bad_session_counts: dict[str, int]
     # Each is the highest over all layer counts, or 0 with --skip-cdn.
     cdn_good_ratio: float
@@ -125,6 +126,7 @@ def combine_summaries(site: SiteDescription, summaries: list[Summary]) -> SiteRe
         passes_control=passes_control(summary, control),
         kbps=get_kbps(summary),
         violation_count=count_violations(summary) + count_violations(control),
+        herd_swing_count=summary["herd_swing_count"],
         bad_session_counts=summary["bad_session_counts"],
         cdn_good_ratio=max(map(get_good_ratio, cdn_summaries), default=0),
         cdn_kbps=max(map(get_kbps, cdn_summaries), default=0),
@@ -138,6 +140,7 @@ def format_counts(results: list[SiteResult]) -> str:
         f" {TARGET_GOOD_RATIO}, {sum(ratio < MIN_GOOD_RATIO for ratio in ratios)} are below"
         f" {MIN_GOOD_RATIO}, {sum(result.passes_control for result in results)} pass their control"
         f" run and {sum(result.violation_count > 0 for result in results)} have a violation."
+        f" {sum(result.herd_swing_count <= 1 for result in results)} have at most one herd swing."
         f" Screening rejected {sum(result.site.rejected_count for result in results)} others."
     )
 
@@ -194,6 +197,7 @@ def format_site_cells(result: SiteResult) -> dict[str, str]:
         "kbps": f"{result.kbps:,.0f}",
         "roofline": f"{site.roofline_kbps:,.0f}",
         "`cdn`": f"{result.cdn_good_ratio:.3f}, {result.cdn_kbps:,.0f}" if result.cdn_kbps else "-",
+        "swings": str(result.herd_swing_count),
         "violations": str(result.violation_count),
         "bad sessions": ", ".join(defects),
     }

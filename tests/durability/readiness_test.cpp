@@ -57,6 +57,20 @@ TEST_F(ReadinessTest, AChainThatRestartsWaitsForTheRecordsOfItsFirstPole) {
   for (int round = 0; round < 5; ++round) expect_restart_to_catch_up(2, 41, 30s);
 }
 
+TEST_F(ReadinessTest, PolesThatCatchUpTogetherDoNotAskEachOtherForNames) {
+  build_chain(3, 0);
+  publish_clip_record(1);
+  run_for(5s);
+  for (std::size_t pole = 1; pole <= pole_count; ++pole) stop_node(pole);
+  for (std::size_t pole = 1; pole <= pole_count; ++pole) restart_node(pole);
+  run_for(1s);
+  ASSERT_FALSE(get_directory(2).is_ready());
+  std::size_t query_count = 0;
+  count_messages(MessageType::name_query, query_count);
+  EXPECT_TRUE(resolve_name(2, "/site/0"));
+  EXPECT_LE(query_count, 2);
+}
+
 TEST_F(ReadinessTest, PolesThatRestartBehindALossyLinkWaitForTheSite) {
   build_chain(5, 0);
   set_link(2, 3, 0.4);
