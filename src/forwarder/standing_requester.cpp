@@ -81,6 +81,8 @@ bool StandingRequester::can_stand(const PendingEntry& entry, const BlockRequest&
       request.target != state.stream->origin || entry.segment != nullptr || entry.is_part() ||
       entry.selection.copy.is_in_use())
     return false;
+  // The first part would arrive before the check that could cancel it.
+  if (request.needs_parts) return false;
   // On a slow path, the requests' times keep the bursts of successive hops apart.
   if (!can_share_unicasts(link_.get_properties(entry.upstream.neighbor->face)) ||
       state.path.has_long_bursts)
