@@ -24,8 +24,6 @@ namespace ridgecast {
 namespace {
 
 constexpr std::size_t kMaxOverheardBytes = std::size_t{16} << 20;
-/// See Forwarder::is_edge_on_its_way().
-constexpr Duration kMaxEdgeWait = 1s;
 
 /// Tells each waiter of `entry` what a pipeline has changed.
 void notify_waiters(PendingEntry& entry) {
@@ -314,9 +312,6 @@ class Forwarder final : public SegmentTransport {
     if (reception.entry != nullptr && reception.entry->segment != nullptr)
       record_part_offer(*reception.entry, sender, header->path.part_count);
     on_reception(sender, reception);
-    if (PendingEntry* query = table_.find_entry({header->key.stream, kAnySegment});
-        query != nullptr && !is_phone_)
-      table_.schedule_service(*query);
   }
 
   /// Takes what `sender` has offered with the manifest of `entry`.
@@ -424,9 +419,6 @@ class Forwarder final : public SegmentTransport {
   void request_segment(PendingEntry& entry, RequestTerms terms) {
     // The layers that are still arriving in parts must not be requested again.
     if (is_awaiting_parts(entry)) return;
-    if (const TimePoint time = entry.created_at + kMaxEdgeWait;
-        environment_.now() < time && is_edge_on_its_way(entry))
-      return table_.schedule_service(entry, time);
     if (!speculation_gate_.try_admit_entry(entry)) return requester_.suspend_request(entry);
     entry.is_fetch_admitted = entry.is_fetch_admitted || is_phone_ ||
                               entry.segment_number == kAnySegment || !has_viewers_nearby() ||
@@ -455,24 +447,6 @@ class Forwarder final : public SegmentTransport {
     for (Waiter& waiter : entry.waiters) {
       if (!entry.is_satisfied(waiter.terms)) waiter.failure = ErrorCode::congestion;
     }
-  }
-
-  /// Returns true if `entry` is a query for the live edge that a segment's manifest is about to
-  /// answer, so that a backbone with many contenders need not carry it.
-  bool is_edge_on_its_way(const PendingEntry& entry) const {
-    const auto& edge = entry.state.edge;
-    if (entry.segment_number != kAnySegment || entry.upstream.neighbor || !edge ||
-        std::ranges::none_of(faces_, [](const auto& face) {
-          return face->scheduler.get_face().is_contended_backbone();
-        }))
-      return false;
-    const SegmentNumber newest =
-        edge->segment + (environment_.now() - edge->published_at) / kSegmentDuration;
-    return std::ranges::any_of(std::array{newest, newest - 1}, [&](SegmentNumber number) {
-      const PendingEntry* other = table_.find_entry({entry.get_key().stream, number});
-      return other != nullptr && other->segment == nullptr &&
-             other->merge_terms().playback_layer_count > 0;
-    });
   }
 
   /// Returns the faces whose load limits new flows.
