@@ -43,10 +43,10 @@ Scenario load_side_branch_scenario() {
   return scenario;
 }
 
-// Some other seeds miss this bound; see docs/known-bugs.md.
+// About half of the seeds miss this bound; see docs/known-bugs.md.
 TEST(JamCollapseTest, AJamOnASideBranchSparesAFullMainField) {
   Scenario scenario = load_side_branch_scenario();
-  for (int index = 0; index < 6; ++index, ++scenario.settings.seed) {
+  for (int index = 0; index < 24; ++index, ++scenario.settings.seed) {
     const CheckResult result = simulate_and_check(build_test_plan(scenario));
     ASSERT_GT(result.summary.at("good_session_ratio").to_number<double>(), 0.99) << index;
   }
