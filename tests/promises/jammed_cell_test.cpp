@@ -7,9 +7,9 @@
 namespace ridgecast::testbed {
 namespace {
 
-// The rest of the channel carries every viewer's base layer.
+// The rest of the channel carries every viewer's base layer. About half of all seeds fail.
 TEST(JammedCellTest, SharpFallOfTheRateFreezesNoPage) {
-  const CheckResult result = simulate_and_check(build_test_plan(parse_scenario(R"(
+  Scenario scenario = parse_scenario(R"(
     duration_s = 70
     relays = { custody_mb = 0, positions = [[0, 0]] }
     radio.access.unicast_mbps = 100
@@ -20,10 +20,13 @@ TEST(JammedCellTest, SharpFallOfTheRateFreezesNoPage) {
     client = "browser"
     area = { center = [0, 0], radius_m = 10 }
     watch = ["/site/live"]
-    start_s = [10, 14])")));
-  Duration frozen_time{};
-  for (const Session& session : result.sessions) frozen_time += session.compute_frozen_time();
-  EXPECT_LT(to_seconds(frozen_time), 16);
+    start_s = [10, 14])");
+  for (int index = 0; index < 12; ++index, ++scenario.settings.seed) {
+    const CheckResult result = simulate_and_check(build_test_plan(scenario));
+    Duration frozen_time{};
+    for (const Session& session : result.sessions) frozen_time += session.compute_frozen_time();
+    ASSERT_LT(to_seconds(frozen_time), 16) << "seed offset " << index;
+  }
 }
 
 // Pole 1 cannot sense the access radio of pole 0, whose frames the map takes for the jam. The
