@@ -109,3 +109,4 @@ The sanitizers ended after 770 s, so with an empty cache they may end last.
 The sanitizers' path is serial: `websocket_connection.cpp` took 400 s to compile on the loaded machine, and the longest test then takes 367 s.
 
 On 2 cores the e2e stage needs about 4,000 s and the cases 7,500 s, because real-time tests cannot share so few cores.
+The whole e2e stage was run so once, at 96622113, on two cores of a busy host: all 676 tests passed, in 4,908 s. The other stages have not been run whole on 2 cores.

@@ -233,7 +233,9 @@ function createBatteryPanel(batteries) {
     Pole: (battery) => battery.pole,
     "Under load": (battery) => formatNumber(battery.load_w, 1, " W"),
     "One night": (battery) => formatNumber(battery.night_wh, 0, " Wh"),
-    "Sleep saves": (battery) => formatNumber(battery.saved_wh, 0, " Wh"),
+    ...(batteries.some((battery) => battery.saved_wh > 0) && {
+      "Sleep saves": (battery) => formatNumber(battery.saved_wh, 0, " Wh"),
+    }),
     "Lowest charge": ({ failing_night: night, min_charge_ratio: ratio }) =>
       night ? `empty in night ${night}` : formatPercent(ratio),
   });
