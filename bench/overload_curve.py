@@ -2,7 +2,8 @@
 """Raises one load at a time on the site of arrival-burst until base layers no longer fit.
 
 For each point it prints the good sessions beside the share of the viewers whose base layers fit
-the roofline with a fully busy backbone. It needs PuLP (Debian: python3-pulp).
+the roofline with a half busy and a fully busy backbone.
+It needs PuLP (Debian: python3-pulp).
 """
 
 import argparse
@@ -20,6 +21,7 @@ from site_load import Site, SiteLoad
 FIRST_TAP_S = 25
 WATCH_TIME_S = 35
 CLIP_COUNT = 40
+MODELS = ["50% busy", "100% busy"]
 
 
 @dataclass(frozen=True)
@@ -79,15 +81,15 @@ def write_scenario(point: Point, directory: Path) -> Path:
     return path
 
 
-def compute_fitting_ratio(path: Path) -> float:
-    """Returns the share of the viewers whose base layers fit, when the most are watching."""
+def compute_fitting_ratios(path: Path) -> list[float]:
+    """Returns, for each of MODELS, the share of the peak audience whose base layers fit."""
     site = Site(path)
     capture_ratio = site.settings["backbone"]["capture_ratio"]
     loads = [SiteLoad(site, snapshot, capture_ratio) for snapshot in site.demand["snapshots"]]
     load = max(loads, key=lambda candidate: sum(count_viewers(candidate).values()))
     base_kbps = site.settings["layer_kbps"][0]
     viewer_count = sum(count_viewers(load).values())
-    return float(solve_rates(load, "100% busy", base_kbps) / (base_kbps * viewer_count))
+    return [solve_rates(load, model, base_kbps) / (base_kbps * viewer_count) for model in MODELS]
 
 
 def main() -> None:
@@ -108,15 +110,15 @@ def main() -> None:
     runner = Runner(options, threads_per_run=1)
     summaries = runner.map_jobs(runner.execute_run, sum(runs.values(), []))
     with ProcessPoolExecutor(options.cores) as executor:
-        fitting_ratios = list(executor.map(compute_fitting_ratio, paths.values()))
-    rows = [["load", "value", "roofline", "good", "admitted good", "violations"]]
-    for ((name, value), point_runs), fitting_ratio in zip(runs.items(), fitting_ratios):
+        fitting_ratios = list(executor.map(compute_fitting_ratios, paths.values()))
+    rows = [["load", "value", *MODELS, "good", "admitted good", "violations"]]
+    for ((name, value), point_runs), ratios in zip(runs.items(), fitting_ratios):
         results = [summaries[run] for run in point_runs]
         rows.append(
             [
                 name,
                 str(value),
-                f"{fitting_ratio:.2f}",
+                *(f"{ratio:.2f}" for ratio in ratios),
                 ", ".join(f"{get_good_ratio(result):.3f}" for result in results),
                 ", ".join(f"{result['admitted_good_ratio']:.3f}" for result in results),
                 str(sum(map(count_violations, results))),
