@@ -166,3 +166,43 @@ stayed below 0.99 (0.82 to 0.98); without it, two of five had (0.79, 0.89). Seed
 
 A trace shows that the first neighbours are suspected within 0.5 s. The jammed poles penalise their links after 2 s, but their adverts must leave the jam, and their neighbours' reported busy times are still those from before it.
 The poles outside probably learn of the jam's edge one pole at a time, as their trees try each. A penalty for missed hellos would not wait for that; it was not tried.
+
+## With standing requests
+
+[Standing requests](standing-requests.md) have the airtime of a burst by message, and show that only the poles at the centre starve. [Jam detection](jam-detection.md) replaces the attempts above.
+
+### A signal from the starved poles
+
+I expected admission to fail because outer poles cannot see the centre's queues. An oracle tested that: every pole learned at once when any base layer had waited 0.5 s at its sender, and then refused every new branch for 4 s.
+
+| overloaded-backbone for 65 s, with overhearing, seed 1 | good | admitted good | sessions with a refusal |
+| --- | --- | --- | --- |
+| no admission, three builds | 0.49 to 0.62 | the same | 1 |
+| admission by busy time | 0.74 | 0.88 | 255 |
+| the oracle | 0.58 | 0.87 | 522 |
+| the oracle, once the waits have lasted 3 s | 0.55 | 0.59 | 234 |
+
+So the signal is not what stands in the way, and no flag was added to the airtime reports. Viewers who need no new branch are admitted, and walk. The centre then misses single segments by over 2 s, which a page at a delay of 4.4 s cannot absorb.
+
+The two scenarios also ask for opposite answers to the same measurements. The 90th percentile of a base layer's transit time is 1.2 s at 4 s into arrival-burst, which needs no refusal. It is 1.1 s at 8 s into overloaded-backbone, which needs many.
+Admission costs the burst 0.03 good sessions (0.89 against 0.92, five seeds). Refusing only after a pause of 4 s gave 0.90, and 0.87 in place of 0.91 among the admitted.
+Ending an overload after 6 s in place of 20 changed no good session on three seeds, and was not kept.
+
+### A restart under load, again
+
+All poles return at 55 s, and their directories are ready at 60 s before and at 58 s now. Milliseconds of airtime in each second, on seed 1; the second trace is without admission:
+
+| | before | now |
+| --- | --- | --- |
+| name queries, 56 to 60 s | 1,080 to 1,330 | under 110, apart from 370 in the first 2 s |
+| segments from before the restart | 60,000 symbols, or 3 s of airtime | a frozen page asks for the edge again; not traced again |
+| the directory's pushes and reconciliations, in the next 4 s | 240 to 270 | 420 to 680 |
+| queries for the live edge, with their replies, in the next 2 s | 340 | 440 |
+| routing, mostly probes, in the next 2 s | 350 | 570 |
+
+A pole asked its neighbours for each page's name while they were catching up too, and they dropped every query. It now asks only those that may be ready.
+
+What remains is one wave: all directories are ready within a second, and every pole then queries every feed while the channel's smoothed busy ratio still says that it is idle. The trees that are built in that second have 620 to 700 senders against 500 before,
+and need 42,000 symbols for each segment against 34,000. That is about the site's capacity, so the backlog drains for over 15 s, and admission refuses a tenth of the returning viewers meanwhile.
+Five shortened runs had 0, 0, 13, 5 and 0 violations of `base_priority`, the last three with the shorter overload. The next steps would be to pace the directory's repeated pushes by the busy ratio, to spread the first queries over a segment duration,
+and to exempt a frozen page's query for the edge from admission.
