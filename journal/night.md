@@ -26,3 +26,15 @@ because the nearest pole of any point is either awake or has guardians for it. T
 | with real daemons, a clip was still "safe to leave" after a custodian's routes had gone | the recount waited twice for the sleeper's answer, 3 s each time | the count skips it, and the status is unsafe from the notice until a count has ended |
 | a false `no_report` alert on one seed of six | probably datagrams that were still routed through a pole that had just gone silent; it was not traced | a notice makes the neighbours suspect that pole at once. Ten seeds then passed |
 | in the Wi-Fi guest, the awake pole left its channel to scan | it had no peer. Reading that code showed that any pole which reaches under half of the site scans after 10 minutes | no such scan during a night |
+
+## The forecast on 400 poles
+
+A grid of 20 by 20 at 50 m with a jitter of 10 m, links of 90 m, `idle_w = 6`, `sleep_w = 2.5` and `sleep_hours = 7`, seed 1. A night needs 72 Wh without sleep.
+
+| access range | mean saving a night | batteries of 70 Wh that run out (all, without sleep) |
+| --- | --- | --- |
+| 50 m | 6.9 Wh | 112 |
+| 60 m | 9.4 Wh | 0 |
+| 75 m, 90 m | 9.9 Wh | 0 |
+
+Beyond 60 m the routes limit the saving, to just under half of the poles. Guardians two hops away would probably let more sleep, and were not tried. The protocol itself has run on 12 poles in virtual time, and on 3 real ones.
