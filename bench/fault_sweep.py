@@ -15,7 +15,7 @@ from runs import Run, RunError, Runner, add_runner_arguments
 def find_problems(runner: Runner, options: argparse.Namespace, seed: int) -> list[str]:
     """Keeps the scenario and its output only if there is a problem, or with --keep-history."""
     run = Run(options.output / f"site{seed}.toml", options.strategy, seed)
-    run.scenario.write_text(SiteGenerator(seed, options.client).generate_toml())
+    run.scenario.write_text(SiteGenerator(seed, options.client, options.parts).generate_toml())
     try:
         summary = runner.execute_run(run)
     except RunError as error:
@@ -38,6 +38,9 @@ def main() -> None:
     parser.add_argument("--count", type=int, default=1000)
     parser.add_argument("--strategy", default="ridgecast")
     parser.add_argument("--client", choices=["browser", "node", "mixed"], default="browser")
+    parser.add_argument(
+        "--parts", type=int, choices=[1, 2, 4], default=1, help="the cameras' media.part_count"
+    )
     add_runner_arguments(parser, "out/fault-sweep")
     options = parser.parse_args()
     options.output.mkdir(parents=True, exist_ok=True)

@@ -25,10 +25,11 @@ def format_toml(site: Table) -> str:
 
 
 class SiteGenerator(random.Random):
-    def __init__(self, seed: int, client: str = "browser") -> None:
-        """`client` is "browser", "node" or "mixed", and changes nothing else about the site."""
+    def __init__(self, seed: int, client: str = "browser", part_count: int = 1) -> None:
+        """`client` is "browser", "node" or "mixed". It and `part_count` change nothing else."""
         super().__init__(seed)
         self._client = client
+        self._part_count = part_count
         self._duration_s = self.randint(40, 70)
         self._poles = [[0.0, 0.0]]
         for _ in range(self.randint(30, 59) if seed % 10 == 0 else self.randint(2, 13)):
@@ -39,6 +40,8 @@ class SiteGenerator(random.Random):
     def generate_toml(self) -> str:
         site = self._site
         site.update(self._draw_settings())
+        if self._part_count > 1:
+            site["media"]["part_count"] = self._part_count
         if self.random() < 0.25:
             site["uplink"] = {"position": self.choice(self._poles), "mbps": self.choice([2, 10])}
         site["cameras"] = [
