@@ -19,7 +19,8 @@ def detect_fault(checkout, is_control):
         site.run_checked("editor", "publish", "/h/other", create_centred_video("other.y4m", 2))
         video = create_centred_video("input.y4m", 12, amplitude=128)
         site.run_checked("cam", "publish", "/h/a", video, "--retention=15")
-        interrupt_export(site, 2)
+        # An export takes its origins in the order of their random identifiers.
+        interrupt_export(site, 2, "/h/a")
         options = ("--keep-before", "1h ago") if is_control else ()
         site.run_checked("p1", "revoke", "keys/cam.cert", *options)
         log_event("while untrusted:", export_archive(site)[0], glob.glob("archive/h_a.*.mkv"))
