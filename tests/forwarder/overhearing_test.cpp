@@ -120,6 +120,31 @@ TEST_F(OverhearingTest, ListenerWhoseCaptureStopsStillGetsEachSegment) {
   EXPECT_EQ(mesh.get_counter(parent, "forwarder.shared_symbols"), shared_count);
 }
 
+TEST_F(OverhearingTest, PolesThatFallBehindStopCapturingAndLaterResume) {
+  enable_capture(0);
+  warm_up();
+  const auto allow_capture = [&](bool is_allowed) {
+    for (const std::size_t child : children)
+      mesh.get_node(child).get_environment().cpu_limits.is_capture_allowed = is_allowed;
+    for (int index = 0; index < 2; ++index) {
+      fetch_next_segment();
+      EXPECT_LT(delay, kSegmentDuration);
+    }
+  };
+  const auto count_captured_frames = [&] {
+    std::uint64_t count = 0;
+    for (const std::size_t child : children)
+      count += mesh.get_counter(child, "forwarder.captured_frames");
+    return count;
+  };
+  allow_capture(false);
+  const std::uint64_t captured_count = count_captured_frames();
+  EXPECT_GE(fetch_next_segment(), 4);
+  EXPECT_EQ(count_captured_frames(), captured_count);
+  allow_capture(true);
+  EXPECT_LT(fetch_next_segment(), 1.5);
+}
+
 TEST_F(OverhearingTest, NewViewerStartsFromSymbolsThatItsPoleHadNotRequested) {
   enable_capture(0.3);
   const std::size_t newcomer = children.back();
