@@ -85,3 +85,5 @@ On peak-faults, seeds 21 and 22, one build had 0.971 and 0.994 good sessions wit
 - **The margin for a new layer.** A layer that is not yet supplied is charged about eight times the price at each hop, which exhausts a subtree's bids at a median busy ratio of 0.53. Smaller margins made crowds swing.
 - **Frames that are not shared.** Requests, statuses, manifests and control take 16% of the airtime, and clips and custody about a sixth of the symbols.
 - **Redundant symbols.** One in twenty reaches an addressee that has already completed its block from other senders. Its siblings may still need it.
+
+[layer-allocation.md](layer-allocation.md) continues this.

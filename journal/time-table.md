@@ -148,3 +148,48 @@ festival-full on seed 11, at the same delay of 6.92 s: 0.9996 good sessions at 8
 
 Base layers arrive as early as before, and take 24% of the backbone's airtime in place of 38%. Segments reach viewers 0.3 s later, since 54% of them have enhancement layers, against 38%.
 Two thirds of the slowest 1% had just changed poles. The backbone is as busy as before, and the busiest tenth of the access radios went from 0.54 to 0.71: [both now limit the picture](overhearing.md#result).
+
+## What withholds the next layer
+
+festival-full on seed 1101, at 38ae53e0 and at d0cbddac. The second has [the new allocation](layer-allocation.md), and also the adaptive delay, earlier steering and standing requests.
+A throwaway trace printed every flow's ceiling and its cause every 2 s. Where the mesh set a browser's layers, the first hop upstream with that ceiling gives the cause.
+
+| | before | after | limit |
+| --- | --- | --- | --- |
+| kbps | 779 | 1,012 | about 1,450 at 50% busy, for the earlier choice of poles |
+| good sessions | 0.9981 | 0.9985 | |
+| median delay, s | 7.02 | 5.21 | |
+
+| share of the viewers' time | before | after |
+| --- | --- | --- |
+| its own radio is full | 60.1% | 53.2% |
+| its own radio: a hold-down after a drop | 5.8% | 4.4% |
+| the backbone's price | 20.5% | 13.3% |
+| a full backbone queue | 0.6% | 0.8% |
+| a backbone hold-down after pauses; after the price | 1.2%; 0 | 2.2%; 0.9% |
+| a higher ceiling is on its way | 1.4% | 2.3% |
+| the layer was granted and not received | 1.7% | 2.9% |
+| the first 6 s at a pole | 3.3% | 4.9% |
+| nothing: it has all layers | 5.4% | 15.2% |
+
+| seconds | before: half | 90% | 99% | last | after: half | 90% | 99% | last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| tap to picture | 0.17 | 1.05 | 1.50 | 14.3 | 0.04 | 0.36 | 1.33 | 4.37 |
+| publication to a pole, base layer | 0.21 | 0.45 | 1.57 | 5.37 | 0.21 | 0.48 | 0.86 | 4.22 |
+| the same, layer 1 | 0.61 | 1.17 | 1.79 | 3.48 | 0.50 | 0.98 | 1.69 | 3.39 |
+| the same, layer 3 | 1.12 | 1.63 | 2.22 | 3.46 | 0.87 | 1.48 | 2.77 | 3.75 |
+| publication to a viewer | 1.15 | 2.04 | 3.15 | 6.06 | 0.88 | 1.73 | 2.90 | 5.50 |
+| in the viewer's buffer | 3.84 | 4.42 | 4.79 | 5.81 | 2.29 | 3.95 | 4.52 | 5.87 |
+
+| backbone airtime, s | base layers | layer 1 | layer 2 | layer 3 | requests | control | all | busy: half, 90% |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| before | 243 | 227 | 198 | 157 | 91 | 42 | 958 | 0.44, 0.52 |
+| after | 254 | 203 | 214 | 247 | 77 | 46 | 1,041 | 0.50, 0.56 |
+
+Both times, about 52% of that airtime delivers frames, 26% is overhead, 9% is lost, 8% is failed handshakes and 3% collides.
+Of the slowest 1% of the arrivals, 39% had just changed poles (before: 56%), and 44% waited mostly for the mesh (36%).
+
+1. **The crowds' radios are the limit now.** Each pole with over 50 browsers delivers 58 to 64 Mbit/s of video, of the roofline's 87, at a busy ratio of 0.7 to 0.8. Poles with under 25 deliver 13 Mbit/s.
+   Over a fifth of the viewers are at poles with 150 or more, and get little beyond the base layer.
+2. **The crowd's arrival still costs about 30 s.** Viewers receive 516, 663 and 947 kbps in its first three periods of 10 s, and then about 1,120.
+   The idle site grants every layer to the first viewers, and the pauses that follow hold a quarter of the viewers down in the second period.
