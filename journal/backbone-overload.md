@@ -206,3 +206,52 @@ What remains is one wave: all directories are ready within a second, and every p
 and need 42,000 symbols for each segment against 34,000. That is about the site's capacity, so the backlog drains for over 15 s, and admission refuses a tenth of the returning viewers meanwhile.
 Five shortened runs had 0, 0, 13, 5 and 0 violations of `base_priority`, the last three with the shorter overload. The next steps would be to pace the directory's repeated pushes by the busy ratio, to spread the first queries over a segment duration,
 and to exempt a frozen page's query for the edge from admission.
+
+### The next collapse
+
+`bench/overload_curve.py --seeds 1401`, at d0cbddac. It raises one load at a time on arrival-burst's site, from 12 cameras, no replays, 275 m and 20 s of arrivals. The third and fourth columns are the share of the viewers whose
+base layers fit the roofline. Replay viewers choose among 40 clips.
+
+| load | value | 50% busy | 100% busy | good | admitted good | violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| camera_count | 12 | 1.00 | 1.00 | 0.977 | 0.985 | 0 |
+| camera_count | 18 | 0.97 | 1.00 | 0.921 | 0.971 | 0 |
+| camera_count | 24 | 0.91 | 1.00 | 0.838 | 0.939 | 0 |
+| camera_count | 36 | 0.84 | 1.00 | 0.503 | 0.694 | 0 |
+| camera_count | 60 | 0.77 | 0.94 | 0.321 | 0.587 | 0 |
+| replay_viewer_count | 50 | 0.99 | 1.00 | 0.947 | 0.986 | 0 |
+| replay_viewer_count | 150 | 0.96 | 1.00 | 0.870 | 0.981 | 0 |
+| replay_viewer_count | 400 | 0.89 | 1.00 | 0.713 | 0.966 | 0 |
+| interference_range_m | 200 | 1.00 | 1.00 | 0.997 | 0.997 | 0 |
+| interference_range_m | 350 | 1.00 | 1.00 | 0.934 | 0.970 | 0 |
+| interference_range_m | 450 | 1.00 | 1.00 | 0.727 | 0.915 | 0 |
+| interference_range_m | 800 | 1.00 | 1.00 | 0.034 | 0.057 | 2738 |
+| arrival_time_s | 10 | 1.00 | 1.00 | 0.951 | 0.981 | 0 |
+| arrival_time_s | 5 | 1.00 | 1.00 | 0.882 | 0.926 | 0 |
+| arrival_time_s | 2 | 1.00 | 1.00 | 0.673 | 0.713 | 0 |
+| arrival_time_s | 1 | 1.00 | 1.00 | 0.509 | 0.566 | 0 |
+
+Good sessions do not level off at the roofline's share. They follow the half-busy one to within 0.08 up to 24 cameras, and fall far below it from 36, where admitted viewers freeze too. Replays are refused in time, and spare the admitted.
+Arrivals within 2 s outrun admission, which needs a pause of 2 s.
+
+**The next collapse is one contention domain.** At 800 m every radio hears every other, the roofline still fits, and almost nobody plays. It was not traced. Collisions among 156 contenders and the messages of each link are the likely cause, and the roofline counts neither.
+38ae53e0 collapses there alike, with 0.035 good sessions and 3,477 violations.
+
+### Result
+
+At d0cbddac, where each page has its own delay, on seeds 1401 to 1403 or the first of them. "Before" is the worst of three seeds at the fixed delay of 6.9 s, so the rows include the effect of shorter buffers.
+
+| | before | good | admitted good | `recovery_s` |
+| --- | --- | --- | --- | --- |
+| arrival-burst | 0.75 | 0.889, 0.907, 0.905 | 0.93, 0.94, 0.94 | 9.8, 9.3, 11.4 |
+| the same without overhearing | 0.57 | 0.831, 0.839 | 0.90, 0.92 | 51, 63 |
+| overloaded-backbone | 0.79; 0.94 admitted | 0.819, 0.739, 0.792 | 0.92, 0.87, 0.90 | |
+| the same without overhearing | 0.62; 0.85 admitted | 0.646, 0.513 | 0.84, 0.70 | |
+| open-festival, for 46 s | 0.94 | 0.957, 0.950 | 0.97, 0.96 | 0 |
+| restart-under-load | 34 to 58 s | | | 40.5, with 41 violations |
+| jam-detour, for 48 s, seeds 1401 to 1412 | 0.88 | 0.991 to 0.999 | | |
+
+overloaded-backbone is worse than before among the admitted. With each page at its own delay, 38ae53e0 had 0.75 there without overhearing (65 s, seed 1), so the shorter buffers are the likely cause.
+
+With admission turned off and the waiting edge query, shortened runs of seed 1 gave open-festival 0.983, many-cameras 0.999 and festival-long-tail 0.923. The sweep of 100 generated sites, and the cases about partial jams,
+dropped base layers and the 10% margin, were not run again.

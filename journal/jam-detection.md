@@ -44,3 +44,8 @@ Links are now penalised after 0.35 to 0.6 s. The video queue matters most: a uni
 
 [An earlier trial](failure-detection.md) moved accepted requests at every change of route, and made deaths worse. Here only those move that still lack a viewer's base layer.
 On the partial jam of `JamCollapseTest`, six seeds have 0.991 good sessions with the last three rules and 0.990 without.
+
+## Result
+
+jam-detour for 48 s, at d0cbddac, has 0.991 to 0.999 good sessions on each of the new seeds 1401 to 1412. That commit also gives pages on long paths a longer delay, of 4.8 to 6.0 s at the median, so not all of the gain is from this entry.
+A jam that leaves a tenth of the channel idle is still found only by the older rule.
