@@ -92,8 +92,9 @@ def measure_stages(festival: GatewaySite, page: Page, total: float) -> dict[str,
     origin = statistics.median(header["time"] - header["live_ms"] for header in headers) / 1000
     positions = page.evaluate_script("positions")
     playout = statistics.median(now - origin - position for now, position in positions)
+    starts = [2 * header["number"] + header.get("quarters", [0])[0] / 2 for header in headers]
     buffer = statistics.median(
-        header["number"] * 2 + origin + playout - header["time"] / 1000 for header in headers
+        origin + start + playout - header["time"] / 1000 for start, header in zip(starts, headers)
     )
     wait_until(lambda: fetch_feed_delays(festival), "the publisher's report")
     publisher = fetch_feed_delays(festival)[0]

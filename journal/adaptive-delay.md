@@ -126,6 +126,49 @@ A fixed initial estimate also inflated the deviation on a fast path, by its own 
 
 **Busy poles.** Their allowance was added to the top layer's transit time, although they send few enhancement layers. Counted from the base layer, at 3.9 s in place of 3.2 s for each unit of load, main-stage went from 5.8 to 5.4 s with the same good sessions.
 
+## On unused seeds
+
+Good sessions, kbps and the median delay, in single runs:
+
+| | short delay | fixed 6.9 s |
+| --- | --- | --- |
+| peak-faults, seed 1001, at c31089fd | 0.994, 2,180, 4.6 | 0.994, 2,256 |
+| main-stage-failure, the same | 0.992, 586, 5.6 | 0.994, 603 |
+| jam-detour with the faster detours and *without* the rule for long paths, seed 1001 | 0.996, 1,903, 4.4 | 0.996, 1,946 |
+| seed 1002 | 0.997, 1,706, 4.3 | 0.999, 1,994 |
+| seed 1003 | 0.994, 1,888, 4.4 | 0.996, 1,996 |
+| seed 1004 | 0.998, 1,877, 4.4 | 0.999, 2,077 |
+
+So since a detour starts within 0.4 s, jam-detour's good sessions no longer need that rule. Without it, the site has 3.3 to 3.9 switches a minute and 86% to 98% of the picture. The rule is still in place:
+its removal has not been measured on any other site, and it is the first thing to try for festival-full's median and for parts on festival-1000.
+
+## From the camera to the screen
+
+`bench/camera_to_screen.py --watch 35`: SRT, four real daemons and Chromium on five idle cores, three taps each. The page is not on an access radio.
+
+| stage, s | with a roam time | without, whole segments | without, four parts |
+| --- | --- | --- | --- |
+| the sender's encoder, SRT's latency of 0.12 s and the display | 0.21 | 0.17 to 0.20 | 0.18 to 0.21 |
+| `publish`: decoding, encoding and the hand-over | 0.05 | 0.05 | 0.04 to 0.07 |
+| capture, and delivery to the page | 2.07 | 2.07 | not separated from the buffer |
+| the page's buffer | 1.61 to 1.96 | 1.11 | 1.72 to 1.84, with the capture |
+| the median delay | 3.94 to 4.28 | 3.40 to 3.42 | 1.95 to 2.11 |
+
+The first column is from taps of 25 s. Only the buffer had anything to remove: the time for a change of pole, which such a page cannot make, an inflated estimate of the layers' time, and 0.08 s of the dead band.
+A phone on an access radio keeps 1.5 s in place of 0.95 s, so by calculation it is 0.5 s further behind. A page starts further behind than its target on a new feed, and needs about 15 s to reach it.
+
+## Nodes
+
+A node's session still has a fixed 5.4 s. I gave it the same controller, with a roam time of 2.4 s and rates that the app applies. On smoke, the median fell from 5.9 to 4.5 s with the same sessions and picture.
+On jammed-bridge it stayed at 6.0 s, good sessions fell from 1.000 to 0.976, and switches doubled (seed 1). The probable cause, which I did not trace, is that a session starts with no history of its path, where a pole has one for all its pages.
+Its pole would have to send the peak and the path's length in the manifest's header, which has no spare bit. So it was not kept.
+
+## A margin for the burst
+
+On a ladder with ten viewers at one pole, the last of a burst plays its fallback in about one segment of 300, since the delay covers the burst only at the mean goodput. `AnIdleSitePlaysAllLayersAboutFourSecondsBehindTheCamera` fails when that is a final segment.
+With 1.5 times the burst in the delay, seeds 1 to 4 had 1.5 switches a minute in place of 2.5, the same picture, and 0.35 s more delay.
+The same factor in `PlayoutTarget::burst_time` gave 7.8 switches and 15% less picture: the wait for layers then ends sooner at once, while the delay grows by only 5%.
+
 ## A feed's own delay
 
 The publisher's measured delay travels in four spare bits of the manifest's link header, as a square root, because that header has no spare byte: its size limits every packet. A signed field would have had to survive a resent or rebuilt segment,
