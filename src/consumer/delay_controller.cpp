@@ -40,6 +40,9 @@ constexpr double kMaxPartLoad = 0.3;
 /// For each unit of load above kIdleLoad: the growth of the reserve, and of the whole delay.
 constexpr Duration kReservePerLoad = 1330ms;
 constexpr Duration kDelayPerLoad = 3900ms;
+/// The burst time comes from the mean goodput. In a fade, the burst's last viewers would get only
+/// their fallbacks. Only the delay gets this factor, not the time by which the burst starts early.
+constexpr double kBurstMargin = 1.5;
 /// A radio that needs longer for one feed's layers is saturated, whatever the delay.
 constexpr Duration kMaxBurstTime = 1500ms;
 /// The mesh's and the last hop's measured peaks each get this much in addition.
@@ -130,7 +133,8 @@ PlayoutTarget DelayController::compute_target(const DeliveryConditions& conditio
       std::max(conditions.transit_time + kPeakMargin,
                std::min(conditions.layer_transit_time, kMaxLayerTransitTime));
   const Duration last_hop_time =
-      std::max(kMinReserve + queue_time + burst_time, transfer_time_.get_peak(now) + kPeakMargin);
+      std::max(kMinReserve + queue_time + multiply_time(burst_time, kBurstMargin),
+               transfer_time_.get_peak(now) + kPeakMargin);
   // A busy radio carries few enhancement layers, so its allowance counts from the base layer.
   const Duration busy_time = conditions.transit_time + kPeakMargin + kMinReserve +
                              multiply_time(kDelayPerLoad, excess_load);
