@@ -7,6 +7,7 @@
 #include <boost/asio/ip/address_v4.hpp>
 
 #include "link/access_edca.hpp"
+#include "link/access_tcp.hpp"
 #include "provision/access_network.hpp"
 #include "provision/templates.hpp"
 #include "survey/rts_threshold.hpp"
@@ -108,7 +109,8 @@ TemplateValues list_address_values(const WifiPlan& plan, std::size_t address_blo
   const std::uint32_t block_offset = address_block * kAddressBlockSize;
   const std::string portal_option =
       fmt::format("dhcp-option=114,\"{}api/captive-portal\"", plan.player_url);
-  return {{"gateway_address", format_address(1)},
+  return {{"subnet_address", format_address(0)},
+          {"gateway_address", format_address(1)},
           {"gateway_mac_address", kGatewayMacAddress},
           {"service_address", kServiceAddress},
           {"first_pole_address", format_address(block_offset + 1)},
@@ -127,6 +129,7 @@ std::map<std::string, std::string> format_wifi_files(const WifiPlan& plan,
   TemplateValues values{{"country", settings.country},
                         {"bssid", access_point.bssid},
                         {"edca_settings", format_edca_settings()},
+                        {"initial_window", fmt::to_string(kAccessInitialWindowFrames)},
                         {"max_station_count", fmt::to_string(settings.max_station_count)},
                         {"mesh_id", plan.mesh_id},
                         {"backbone_radio", settings.backbone_radio},

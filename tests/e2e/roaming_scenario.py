@@ -8,6 +8,7 @@ import http.client
 import json
 import re
 import signal
+import socket
 import subprocess
 import threading
 import time
@@ -89,6 +90,18 @@ def describe_radios(label: str) -> str:
     )
 
 
+def read_initial_windows() -> list[int]:
+    """Returns the gate's congestion window for a connection on which it has sent no data."""
+
+    def list_windows() -> list[int]:
+        sockets = run_on_node("gate", f"ss -Htin state established dport = :{port}")
+        return [int(window) for window in re.findall(r" cwnd:(\d+)", sockets)]
+
+    with socket.create_connection((urlsplit(PLAYLIST_URL).netloc, 80), timeout=20) as connection:
+        port = connection.getsockname()[1]
+        return wait_until(list_windows, "the gate's socket")
+
+
 def boot_site() -> None:
     for index, label in enumerate(BSSIDS):
         boot_pole(Path(label), {"wlbackbone": 2 * index, "wlaccess": 2 * index + 1})
@@ -122,6 +135,7 @@ def main() -> None:
     responses = map(request_url, PROBE_URLS)
     observations["probes"] = [[status, body.decode()] for status, body in responses]
     wait_until(lambda: request_url(PLAYLIST_URL)[0] == 200, "the playlist")
+    observations["initial_windows"] = read_initial_windows()
 
     downloads = observations["downloads"] = []
     arguments = [list_segment_urls(PLAYLIST_URL), downloads]

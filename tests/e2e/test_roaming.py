@@ -63,6 +63,11 @@ def test_linux_raises_the_contention_parameters_to_the_etsi_minimums(observation
     assert [*observations["pole_queues"], observations["phone_queues"][1]] == expected
 
 
+def test_the_gateway_starts_with_the_initial_window_of_the_model(observations: Any) -> None:
+    header = (ROOT / "src/link/access_tcp.hpp").read_text()
+    assert observations["initial_windows"] == list(map(int, re.findall(r"= (\d+);", header)))
+
+
 def test_probes_succeed_and_other_pages_lead_to_the_player(observations: Any) -> None:
     assert observations["probes"] == [
         [204, ""],

@@ -136,6 +136,8 @@ prepare_access() {
   ip address replace @gateway_address@/8 dev gateway0
   ip address replace @service_address@/32 dev gateway0
   ip link set gateway0 up
+  # A phone's first segment at this pole leaves in full aggregates.
+  ip route replace @subnet_address@/8 dev gateway0 src @gateway_address@ initcwnd @initial_window@
 }
 
 # format_capabilities PATTERN MASK:NAME... prints [NAME] for each MASK that has a bit in the field

@@ -1,6 +1,7 @@
 #include "testbed/browser/gateway_server.hpp"
 
 #include "gateway/playout/thumbnail_fetch.hpp"
+#include "link/access_tcp.hpp"
 #include "sharing/phone_copies.hpp"
 
 namespace ridgecast::testbed {
@@ -29,6 +30,7 @@ class GatewayServer::Connection final : public gateway::PageLink {
                                  on_message(decode_message(slices));
                                },
                            .on_closed = on_ended});
+    if (is_on_radio()) socket_->set_initial_window(kAccessInitialWindowFrames);
     end_timer_.start_after(kIdleTimeout);
   }
 

@@ -9,6 +9,7 @@ class CongestionWindow {
  public:
   static constexpr double kInitialFrames = 10;
 
+  void set_frame_count(std::size_t count) { state_.window = static_cast<double>(count); }
   std::size_t get_frame_count() const { return static_cast<std::size_t>(state_.window); }
 
   /// `peak_flight_count` is the most frames that were recently in flight. A window that was not

@@ -19,6 +19,7 @@ class TcpSender {
  public:
   void set_settings(const TcpSettings& settings) { settings_ = settings; }
   const TcpSettings& get_settings() const { return settings_; }
+  void set_initial_window(std::size_t frame_count) { window_.set_frame_count(frame_count); }
 
   void append_message(TcpMessage message);
   bool can_send() const;

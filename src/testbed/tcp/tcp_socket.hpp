@@ -38,6 +38,8 @@ class TcpSocket final : TcpFlow {
   /// As IP_TOS: applies to every frame from now on.
   void set_category(AccessCategory category) { category_ = category; }
   /// Applies to every timer that starts from now on.
+  /// The route's `initcwnd`. Call it before the first write.
+  void set_initial_window(std::size_t frame_count) { sender_.set_initial_window(frame_count); }
   void set_settings(const TcpSettings& settings) { sender_.set_settings(settings); }
   /// As TCP_USER_TIMEOUT: closes the socket once get_unanswered_time() reaches `timeout`.
   void set_user_timeout(Duration timeout);

@@ -162,6 +162,13 @@ TEST_F(TcpTest, StartsWithTenFramesAndKeepsItsWindowWhileIdle) {
   EXPECT_EQ(server_port.count_frames(Type::data), 100);
 }
 
+TEST_F(TcpTest, StartsWithTheInitialWindowOfItsRoute) {
+  establish_connection();
+  accepted->set_initial_window(44);
+  write_message(50);
+  EXPECT_EQ(server_port.count_frames(Type::data), 44);
+}
+
 TEST_F(TcpTest, ALostSynWaitsOneSecondAndThenBacksOff) {
   client_port.drop_all_frames();
   start_connection();
