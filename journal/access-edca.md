@@ -46,3 +46,36 @@ With ETSI's minimums, which Linux enforces (best effort 3/15/63, background 7/15
 - **The larger ratio only while responses have 1.5 s of slack and the channel is not shared,** with best effort at 2/15/63, was meant to keep the picture without the loss under overload. One pole played 784, 761 and 759 kbps.
   But main-stage x 1.2, by then with overhearing, fell from 0.989 and 477 kbps to 0.986 and 465 on seed 1.
 - **The voice queue** as a second strong queue would be legal under ETSI's rule. It was not tried, because Linux's rate control starts no aggregation on it.
+
+## A second video queue, and the initial window
+
+**Problem.** With every phone obedient and perfect knowledge, [steering](crowd-spreading.md) could lower the fullest pole's load by only 7% more. A base layer took 9.3 ms of a pole's time, of which
+7.5 ms were transmissions and 4.5 ms delivered data. The rest is mostly a queue that waits for a phone in a fade: 11% of visits find one, and it lasts 20 ms.
+
+One pole with 190 to 270 browsers simulates 45 s in under a second. A cross-entropy search over 18 parameters (300 runs) went from 65 to 77 Mbit/s, with three equal queues, a phone CWmin of 255 and a window of 250 ms.
+Everything after it was giving part of that back. *Thinned* is `thinned_ratio` of one pole with 240 browsers, the mean of 3 to 6 seeds. *Stalls* are the stalled sessions of 1,000 walking viewers on nine poles, with the adaptive delay.
+*Hidden* is the good ratio between two poles 72 m apart on one channel. Windows are those of video, best effort and background.
+
+| design | Mbit/s | thinned | stalls | hidden: browsers, nodes | thinned under ETSI's minimums |
+| --- | --- | --- | --- | --- | --- |
+| before: windows 0.9, 0.25, 0.1 | 64.4 | 0.66 | 6 to 12 | 0.90, 1.00 | 0.59 |
+| the search's best | 75.8 | 0.33, but 0.974 good | | | |
+| three queues at 1/7/31, windows 0.55, 0.55, 0.45, phones' CWmin 127 | 73.5 | 0.34 | | | 0.67 |
+| the same with windows 0.77, 0.77, 0.23 | 73.0 | 0.37 | 21 | | 0.54 |
+| windows 0.6, 0.6, 0.3, phones 63 to 255 | 72.5 | 0.38 | 11 | 0.63, 0.89 | 0.64 |
+| background at 1/15/1023, and used on shared channels | about 70 | about 0.45 | | 0.85, 0.89 | |
+| **best effort unchanged, background at 1/7/15 with a measured window** | not read | 0.49 | | as before | 0.68, as with a fixed tenth |
+| that, with an initial window of 56 frames | | 0.39 | | | |
+
+The last two rows are from a later commit, whose adaptive delay makes the old settings' ratio about 0.68.
+
+- **Stalls follow the sum of the windows, not the queues' strength.** A page that reconnects needs three replies, and each waits behind the responses in flight. Reserving the video queue for urgent responses did not help (11 to 16 stalls).
+- **One queue must keep a CWmax of 1,023.** Between hidden poles, best effort with a CWmax of 63 gave 0.81 and with 1,023 gave 0.95. Nodes' unicasts, and all frames of a driver without categories, are best effort. So the second strong queue is background.
+- **Its window must be measured.** ETSI's rules make background the weakest queue, and so does the `hostapd.conf` of an earlier release, which an upgrade over the mesh does not replace. `QueueWindows` gives it the share of the bytes that it delivers.
+  A first version let it grow to 1.3 times video's delay, and was no better under ETSI than a fixed large window (main-stage x 1.35: 462 and 466 kbps, against 482).
+- **RTS/CTS for every frame** halved main-stage's bad sessions (31 to 16, seed 1), since a phone beside a hidden pole loses the unprotected last retries of each transfer. But it costs 6% of the capacity, and x 1.8 fell from 0.975 to 0.825.
+- **The initial window** had gained nothing on top of the prototype, whose crowd stood still with warm connections. With the first segment counted, it shortens the tap to first byte of video from 0.11 to 0.07 s on a full pole. It is 44 frames, because a phone's first receive window allows no more.
+  `test_roaming.py` reads it from the real gateway's socket on Debian's kernel.
+
+**What stands in the way.** Transmissions alone would allow 82 Mbit/s of base layers. With enhancement layers, poles with 45 to 100 viewers of unlimited-backbone deliver 85 to 89 Mbit/s of nominal rate against the roofline's 87, so the scheduler withholds nothing there.
+Poles with under 20 viewers play 2,630 to 2,730 kbps of 3,000: each session's first segment is a base layer, and so is the first after a roam.

@@ -182,3 +182,5 @@ connect and fetch their first segments, so a tenth are refused for a few seconds
 
 On seeds 601 to 603, which have since been used for tuning, reluctant-phones has 0.962 to 0.979, narrow-channels 0.642 to 0.706, and layer-herding 0.883 to 0.935. Of 100 fresh sites, 88 reach 0.99, and the ten worst all have
 a killed, jammed or lossy pole. Most of those pass with base layers alone, so the next work is in the backbone's reaction to a fault, not in steering.
+
+[Spreading a crowd](crowd-spreading.md) later lowered the thresholds for requests to 0.12.
