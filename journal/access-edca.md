@@ -74,7 +74,7 @@ The last two rows are from a later commit, whose adaptive delay makes the old se
 - **Its window must be measured.** ETSI's rules make background the weakest queue, and so does the `hostapd.conf` of an earlier release, which an upgrade over the mesh does not replace. `QueueWindows` gives it the share of the bytes that it delivers.
   A first version let it grow to 1.3 times video's delay, and was no better under ETSI than a fixed large window (main-stage x 1.35: 462 and 466 kbps, against 482).
 - **RTS/CTS for every frame** halved main-stage's bad sessions (31 to 16, seed 1), since a phone beside a hidden pole loses the unprotected last retries of each transfer. But it costs 6% of the capacity, and x 1.8 fell from 0.975 to 0.825.
-- **The initial window** had gained nothing on top of the prototype, whose crowd stood still with warm connections. With the first segment counted, it shortens the tap to first byte of video from 0.11 to 0.07 s on a full pole. It is 44 frames, because a phone's first receive window allows no more.
+- **The initial window** had gained nothing on top of the prototype, whose crowd stood still with warm connections. With the first segment counted, it shortens the tap to the first segment from 0.11 to 0.07 s on a full pole. Where 270 pages start within 2 s at each of two poles, the admitted ratio of seeds 1 to 3 rises from 0.947, 0.955 and 0.975 to 0.998, 0.981 and 0.979. It is 44 frames, because a phone's first receive window allows no more.
   `test_roaming.py` reads it from the real gateway's socket on Debian's kernel.
 
 **What stands in the way.** Transmissions alone would allow 82 Mbit/s of base layers. With enhancement layers, poles with 45 to 100 viewers of unlimited-backbone deliver 85 to 89 Mbit/s of nominal rate against the roofline's 87, so the scheduler withholds nothing there.

@@ -23,7 +23,7 @@ A throwaway model of rule 11 alone (main-stage x 1.35, poles of 240 viewers, no 
 
 ## What the simulator added
 
-All on seed 1, with three strong queues at the pole.
+All on seed 1. From the third row on, the pole has three strong queues, of which the product keeps two.
 
 | step | main-stage: good, kbps | x 1.8: good, admitted good | edge-rates: good, kbps |
 | --- | --- | --- | --- |
@@ -33,7 +33,7 @@ All on seed 1, with three strong queues at the pole.
 | requests from 0.12, by the phone's airtime, with a backoff | 0.991, 608 | 0.975, 0.979 | 0.991, 659 |
 | the same, first 55 s only | 0.982, 641 | | |
 | those 55 s with no move to an exposed neighbour, and the driver's counters | 0.994, 647 | | |
-| all kept changes, at the fixed delay | | | 0.997, 677 |
+| all kept changes of steering, at the fixed delay | | | 0.997, 677 |
 
 **Half of all bad sessions were at one pole,** 109 and 113 m from two others on its channel. It cannot hear them, and they are not its backbone neighbours. Phones that were steered to its edge heard a hidden pole, and froze for 10 to 50 s:
 their pages could not connect, so no slow transfer revealed them. Two changes followed.
@@ -59,3 +59,37 @@ At x 1.8 the crowd keeps gathering, and central poles pass their capacity after 
 | **1.5 times, and such a viewer counts as new above 1.06** | 0.972 | 0.985 |
 
 I expected a load of 1 to leave no slack, but poles at 1.0 kept 2 to 3 s of it. Thinning from 0.97 in place of 0.9 lowered x 1.35's `thinned_ratio` from 0.21 to 0.14, and its good sessions from 0.985 to 0.965, so it stays at 0.9.
+
+## Few channels
+
+On narrow-channels most cell edges hear a hidden pole, and most admitted sessions that failed had been moved two or three times within seconds. The first 60 s of seed 1:
+
+| design | good | admitted good |
+| --- | --- | --- |
+| the rules above | 0.837 | 0.915 |
+| **A: no disassociation for balance on a shared channel, no move to an exposed neighbour, and failing links count as starvation** | 0.855 | 0.948 |
+| B: a neighbour on the channel counts with a weight of at least 0.3 before any phone starves; no disassociation for balance | 0.877 | 0.958 |
+| A and B | 0.861 | 0.965 |
+| the same with a weight of 0.45 | 0.868 | 0.968 |
+| A and B, with a roaming reserve of 7 square roots, up to 0.4 | 0.863 | 0.972 |
+| a weight of 0.6, a larger reserve, and no refused phone sent to another pole | 0.773 | 0.922 |
+
+A also took harsh-radio from 0.989 to 0.998 (seed 1), and two hidden poles with 100 browsers from 0.73, 0.93 and 0.79 to 0.90, 0.96 and 0.98. It is not in the product.
+A version that applied only where the nearby poles have at most six channels, since a long backbone hears a distant pole on every channel, had 0.624 and 0.816 on the whole of seed 1002, with no run of that seed to compare.
+
+With A and the larger reserve, B reaches 0.97 on this tuning seed, but it acts without evidence. It cost harsh-radio 8% of its picture, and it would count twice the airtime of poles that sense each other, which the measured goodput already includes. It needs a sweep of generated sites first.
+
+## Other sites
+
+Single runs. The first figure of each pair is 38ae53e0's.
+
+| scenario, seed 1, fixed delay | good | kbps |
+| --- | --- | --- |
+| unlimited-backbone, with three strong queues | 0.998, 0.992 | 1,446, 1,658 |
+| its first 50 s, with the new steering and the old queues; with three strong queues | 0.996; 0.994 | 1,578; 1,627 |
+| reluctant-phones, with three strong queues | 0.961, 0.978 | 543, 580 |
+| settled-crowd, before only | 0.998 (`thinned_ratio` 0.04) | 857 |
+| flash-crowd, before only | 0.997 (0.01) | 1,096 |
+
+Most of the sessions that unlimited-backbone lost were starts on busy poles whose first segment took over a second, which led to the initial window. It was not run again with the kept queues and that window.
+With the adaptive delay and three strong queues, overfull-poles had 0.669 good and 0.999 admitted good, front-row 0.995, and reluctant-phones 0.928 (0.931 with the old steering).
