@@ -26,6 +26,7 @@ because the nearest pole of any point is either awake or has guardians for it. T
 | with real daemons, a clip was still "safe to leave" after a custodian's routes had gone | the recount waited twice for the sleeper's answer, 3 s each time | the count skips it, and the status is unsafe from the notice until a count has ended |
 | a false `no_report` alert on one seed of six | probably datagrams that were still routed through a pole that had just gone silent; it was not traced | a notice makes the neighbours suspect that pole at once. Ten seeds then passed |
 | in the Wi-Fi guest, the awake pole left its channel to scan | it had no peer. Reading that code showed that any pole which reaches under half of the site scans after 10 minutes | no such scan during a night |
+| with real daemons, an announcement that was made on a sleeping pole reached no other pole for the rest of the turn, and a screen on a sleeping pole's cable showed none | only falling asleep depended on the pole's clients | a new record or a crew call wakes the pole, and crew calls keep it awake. Any open page would have been simpler to count, but a phone in a tent would then keep each pole awake |
 
 ## The forecast on 400 poles
 

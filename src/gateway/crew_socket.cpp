@@ -9,6 +9,7 @@
 #include "gateway/responses.hpp"
 #include "gateway/segment_routes.hpp"
 #include "ndn/data.hpp"
+#include "night/sleep_controller.hpp"
 
 namespace ridgecast::gateway {
 namespace {
@@ -72,6 +73,7 @@ class CrewSession final : public http::WebSocketSession, private CrewCall {
       certificate = authenticate_device(node.get_trust_store(),
                                         message.at("certificate").get_ref<const std::string&>(),
                                         *challenge, text, signature);
+      node.get_sleep_controller().record_crew_call();
       request = Json::parse(text);
       run_action(*this);
     });

@@ -12,6 +12,8 @@ constexpr double kMaxLinkLossRatio = 0.5;
 constexpr std::size_t kMaxPeerCount = 256;
 /// The delay between a turn's attempts doubles this often.
 constexpr unsigned kMaxBackoffCount = 5;
+/// A screen calls its pole every 3 s.
+constexpr Duration kAwakeTimeAfterCrewCall = 1min;
 
 }  // namespace
 
@@ -29,8 +31,15 @@ std::vector<NodeId> SleepController::list_wards() const {
   return wards;
 }
 
+void SleepController::record_crew_call() {
+  last_crew_call_at_ = context_.environment.now();
+  interrupt_sleep();
+}
+
 void SleepController::check_schedule() {
   schedule_timer_.start_after(kScheduleCheckInterval);
+  // A sleeping pole gets records only from its own clients, and they may be safety announcements.
+  if (context_.directory.get_record_set_hash() != record_set_hash_at_sleep_) interrupt_sleep();
   const ShowDocument document = find_site_document(context_.directory, ShowKind::night);
   schedule_ = decode_schedule(document.content).value_or(Schedule{});
   const Duration time = schedule_.signed_at + document.age;
@@ -64,6 +73,7 @@ bool SleepController::is_guardian() const {
 
 bool SleepController::can_sleep() const {
   return context_.position && context_.get_battery_level() && !is_guardian() &&
+         last_crew_call_at_ + kAwakeTimeAfterCrewCall < context_.environment.now() &&
          context_.environment.now() + get_settling_time(schedule_.turn_length) < turn_ends_at_ &&
          context_.is_idle() && radio_switch_.can_switch_off();
 }
@@ -136,6 +146,7 @@ void SleepController::announce_sleep() {
     return abandon_attempt();
   context_.environment.counters.increment("night.sleeps");
   wakes_at_ = turn_ends_at_;
+  record_set_hash_at_sleep_ = context_.directory.get_record_set_hash();
   wake_timer_.start_at(turn_ends_at_);
   context_.router.sleep_roster.record_local_sleep(turn_ends_at_);
   attempt_->peers.merge(context_.list_publishers());
@@ -153,6 +164,13 @@ void SleepController::end_sleep() {
   wakes_at_.reset();
   context_.set_muted(false);
   radio_switch_.switch_off(0s);
+}
+
+void SleepController::interrupt_sleep() {
+  if (!is_asleep()) return;
+  attempt_.reset();
+  for (Timer* timer : {&attempt_timer_, &repeat_timer_, &wake_timer_}) timer->cancel();
+  end_sleep();
 }
 
 void SleepController::on_datagram(NodeId source, ByteSpan body) {

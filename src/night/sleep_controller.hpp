@@ -43,6 +43,9 @@ class SleepController {
   /// While it is true, the node must ignore every frame.
   bool is_asleep() const { return wakes_at_.has_value(); }
   bool is_night() const { return turn_.has_value(); }
+  /// Ends a sleep, and prevents one for a minute. A crew device on a cable cannot change its pole,
+  /// and a screen must show announcements.
+  void record_crew_call();
   /// Returns the poles whose guardian this one is, or was until a moment ago.
   std::vector<NodeId> list_wards() const;
 
@@ -77,6 +80,8 @@ class SleepController {
   void announce_sleep();
   void abandon_attempt();
   void end_sleep();
+  /// Stays awake for the rest of the turn, for which the other poles have its notice.
+  void interrupt_sleep();
   void on_datagram(NodeId source, ByteSpan body);
   void answer_request(NodeId source, const Message& request);
   void send_message(NodeId destination, MessageType type, std::uint32_t sequence);
@@ -95,6 +100,8 @@ class SleepController {
   std::map<NodeId, Lease> leases_;
   std::optional<Attempt> attempt_;
   std::optional<TimePoint> wakes_at_;
+  std::uint64_t record_set_hash_at_sleep_ = 0;
+  TimePoint last_crew_call_at_ = TimePoint::min();
   Timer schedule_timer_{context_.environment.scheduler, [this] { check_schedule(); }};
   Timer attempt_timer_{context_.environment.scheduler, [this] { start_attempt(); }};
   Timer repeat_timer_{context_.environment.scheduler, [this] { repeat_messages(); }};

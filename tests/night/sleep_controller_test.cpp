@@ -194,6 +194,31 @@ TEST_F(SleepTest, AnAnnouncementReachesEveryAwakePoleAndThenKeepsAllAwake) {
   EXPECT_TRUE(list_poles(true).empty());
 }
 
+TEST_F(SleepTest, AnAnnouncementOnASleepingPoleWakesItAndReachesTheOthers) {
+  ASSERT_TRUE(publish_schedule(1, mesh.site));
+  run_until_night_time(kDecisionTime);
+  const Buffer record = sign_announcement({AnnouncementId{1}, 1000h, "Storm"}, mesh.site).value();
+  ASSERT_TRUE(mesh.get_node(list_poles(true).at(0))
+                  .get_directory()
+                  .publish_record(record, mesh.site.certificate->packet));
+  run_until_night_time(kDecisionTime + 40s);
+  EXPECT_EQ(mesh.get_node(0).get_announcements().get_current().size(), 1);
+}
+
+TEST_F(SleepTest, CrewCallsWakeAPoleAndKeepItAwake) {
+  mesh.get_node(5).set_battery_level(0.25);
+  ASSERT_TRUE(publish_schedule(3, mesh.site));
+  run_until_night_time(kDecisionTime);
+  ASSERT_TRUE(is_asleep(5));
+  for (Duration time = kDecisionTime; time < kTurnLength + kDecisionTime; time += 3s) {
+    mesh.get_node(5).get_sleep_controller().record_crew_call();
+    run_until_night_time(time + 3s);
+    ASSERT_FALSE(is_asleep(5));
+  }
+  run_until_night_time(2 * kTurnLength + kDecisionTime);
+  EXPECT_TRUE(is_asleep(5));
+}
+
 TEST_F(SleepTest, OnlyTheSiteKeySignsASchedule) {
   EXPECT_FALSE(publish_schedule(1, mesh.create_publisher()));
   run_until_night_time(kDecisionTime);
