@@ -117,6 +117,16 @@ def test_text_subtitles_reach_hls(
     assert decode_hls(f"{captioned_site.url}/hls{name}/index.m3u8")[1] >= 300
 
 
+def test_subtitles_that_an_mp4_file_stores_after_their_pictures_are_not_late(
+    captioned_site: GatewaySite, tmp_path: Path
+) -> None:
+    # Each fragment has its pictures, then its sound, then its subtitles.
+    path = create_subtitled_file(tmp_path / "a.mp4", "mov_text -movflags frag_keyframe+empty_moov")
+    publish_file(captioned_site, "/hartwell/replay/late", path)
+    starts = [start for start, _, _ in fetch_hls_cues(captioned_site, "/hartwell/replay/late")]
+    assert starts == pytest.approx([start for start, _, _ in CUES], abs=0.15)
+
+
 @pytest.mark.parametrize("options", ["a.mp4", "a.mkv", "a.webm", "a.mp4 --copy"])
 def test_an_exported_file_has_a_subtitle_track(
     captioned_site: GatewaySite, tmp_path: Path, options: str
@@ -175,6 +185,15 @@ def test_subtitles_that_are_not_utf8_get_a_notice(
     contents = b"1\n00:00:00,500 --> 00:00:03,000\nCaf\xe9\n"
     path = create_subtitled_file(tmp_path / "a.mkv", "copy", contents)
     assert "not in UTF-8" in publish_file(captioned_site, "/hartwell/replay/latin", path)
+
+
+def test_a_cue_between_two_pictures_gets_a_notice(
+    captioned_site: GatewaySite, tmp_path: Path
+) -> None:
+    (tmp_path / "a.srt").write_text(SUBRIP)
+    options = f"-i {tmp_path / 'a.srt'} -c:s srt"
+    path = create_pattern(tmp_path / "a.mkv", options, rate=0.25, duration=8)
+    assert "between two pictures" in publish_file(captioned_site, "/hartwell/replay/slides", path)
 
 
 def test_hls_has_a_sound_only_variant(captioned_site: GatewaySite) -> None:

@@ -16,6 +16,8 @@ namespace {
 constexpr std::size_t kMaxPendingCueCount = 256;
 /// CEA-608 states no duration, so this ends the last caption of a captioner that has failed.
 constexpr Duration kOpenCueTimeout = 16s;
+/// The loss of a shorter cue, such as a step of an animation, gets no notice.
+constexpr Duration kMinReadingTime = 250ms;
 
 /// Returns true if vector commands replace the text after the ASS override block `tags`.
 bool is_drawing_after(std::string_view tags, bool was_drawing) {
@@ -142,6 +144,12 @@ void CaptionDecoder::label_picture(AVFrame& picture) {
     decode_line21(ByteSpan(line21->data, line21->size), picture.pts);
   if (!has_subtitle_track_ && !context_) return;
   const Duration time(picture.pts);
+  const Duration previous_time = std::exchange(picture_time_, time);
+  const auto is_between_pictures = [&](const Cue& cue) {
+    return cue.start > previous_time && cue.end <= time && cue.end - cue.start >= kMinReadingTime;
+  };
+  if (std::ranges::any_of(cues_, is_between_pictures))
+    report_once_("Subtitles between two pictures are not published; raise the frame rate");
   std::erase_if(cues_, [time](const Cue& cue) { return cue.end <= time; });
   std::vector<std::string> cue_texts;
   for (const Cue& cue : cues_) {

@@ -36,6 +36,8 @@ class CaptionDecoder {
   std::deque<Cue> cues_;
   /// The latest cue stated no duration, so the next one ends it.
   bool is_last_cue_open_ = false;
+  /// Of the latest picture.
+  Duration picture_time_ = Duration::max();
 };
 
 }  // namespace ridgecast::media

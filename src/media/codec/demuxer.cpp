@@ -209,9 +209,19 @@ std::string Demuxer::describe_missing_video() const {
   return message;
 }
 
+/// MP4's demuxer returns packets in the order of the file unless they are over 1 s apart.
+bool Demuxer::may_precede_subtitle() const {
+  constexpr Duration kReadAheadTime = 1500ms;
+  constexpr std::size_t kMaxReadAheadCount = 1024;
+  if (subtitles_ == nullptr || is_real_time_ || !is_fragmented()) return false;
+  const AVPacket& first = *packets_.front();
+  return &get_stream(first) != subtitles_ && packets_.size() < kMaxReadAheadCount &&
+         packets_.back()->dts < first.dts + kReadAheadTime.count();
+}
+
 PacketPtr Demuxer::read_packet(std::function<bool()> should_disconnect) {
   should_disconnect_ = std::move(should_disconnect);
-  while (packets_.empty() && read_status_ >= 0) select_next_packets();
+  while (read_status_ >= 0 && (packets_.empty() || may_precede_subtitle())) select_next_packets();
   read_deadline_.reset();
   if (packets_.empty()) return nullptr;
   PacketPtr packet = std::move(packets_.front());
@@ -289,7 +299,7 @@ void Demuxer::select_next_packets() {
     subtitles_ = find_subtitle_track(*context_);
   if (&stream == subtitles_) {
     if (packet->pts != AV_NOPTS_VALUE) packet->pts += corrector_.get_video_offset().count();
-    return packets_.push_back(std::move(packet));
+    return packets_.push_front(std::move(packet));
   }
   TrackSelector& track = audio_.is_candidate(stream) ? audio_ : video_;
   if (!track.is_candidate(stream)) return record_dropped_track(stream);

@@ -65,6 +65,8 @@ class Demuxer {
   void check_unchanged(const AVPacket* packet) const;
   std::string describe_missing_video() const;
   PacketPtr read_container_packet();
+  /// Returns true if a subtitle for the first of `packets_` may be unread.
+  bool may_precede_subtitle() const;
   void select_next_packets();
   void record_dropped_track(const AVStream& stream);
   /// Queues `packets`, which `track` has selected after those of `previous_stream`.
