@@ -16,7 +16,9 @@ Reception DataPipeline::on_manifest(Neighbor sender, StreamState& state,
   if (header.age && !segment->published_at) {
     segment->published_at =
         state.advance_edge(segment->get_manifest()->key.segment, environment_.now() - *header.age);
-    if (is_trusted_(sender) && state.edge->segment == segment->get_manifest()->key.segment)
+    // A part does not advance the edge, so there may be none yet.
+    if (is_trusted_(sender) && state.edge &&
+        state.edge->segment == segment->get_manifest()->key.segment)
       state.path.source_delay = header.path.source_delay;
   }
   if (entry != nullptr) table_.set_segment(*entry, *segment);

@@ -122,6 +122,15 @@ TEST_P(PartRelayTest, EachPartArrivesWhileItsSegmentIsEncodedAndNoBytesCrossALin
   EXPECT_LT(mesh.get_sent_symbol_count(parent) - sent_count, 1.25 * count_packets(fetch));
 }
 
+TEST_P(PartRelayTest, APartCanBeTheFirstManifestOfANewFeed) {
+  camera.emplace(mesh, publisher, GetParam());
+  ASSERT_TRUE(mesh.run_until([&] { return camera->get_segment_count() == 1; }));
+  const PartFetch& fetch = start_fetch(children[0]);
+  wait_for_fetches();
+  EXPECT_EQ(fetch.parts.size(), GetParam());
+  EXPECT_EQ(list_payloads(fetch.result.value().value()).at(0), PartCamera::create_payloads(1)[0]);
+}
+
 TEST_P(PartRelayTest, APoleThatNeedsNoPartsGetsTheWholeSegmentAndLaterOnesFindItCached) {
   warm_up();
   const SegmentNumber number = camera->get_segment_count();
