@@ -86,6 +86,11 @@ class Cell {
   /// much browsers' slack has fallen short since the previous call, or a neighbour's interference.
   Duration take_lateness();
   bool has_departed(const Client& client);
+  /// Returns the radio address that the latest message of `client` came from.
+  std::optional<LinkAddress> find_station(const Client& client) const {
+    const Viewer* viewer = viewers_.find_viewer(client.id);
+    return viewer != nullptr ? viewer->station : std::nullopt;
+  }
   std::optional<TimePoint> find_association_time(const Client& client) const;
 
   Face& get_face() { return face_; }

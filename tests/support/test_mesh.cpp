@@ -49,6 +49,9 @@ class TestMesh::Device final : public LinkDevice {
     capture_filter_ = filter;
   }
   void set_capture_handler(CaptureHandler&& handler) override { on_capture_ = std::move(handler); }
+  void set_station_event_handler(StationEventHandler&& handler) override {
+    on_station_event = std::move(handler);
+  }
   void capture_frame(LinkAddress sender, const Frame& frame) {
     if (capture_filter_ && capture_filter_->accepts_sender(sender) &&
         capture_filter_->accepts_fields(frame.get_fields()))
@@ -60,6 +63,7 @@ class TestMesh::Device final : public LinkDevice {
   }
 
   std::function<void()> on_drained;
+  StationEventHandler on_station_event;
 
  private:
   TestMesh& mesh_;
@@ -140,6 +144,10 @@ void TestMesh::enable_capture(std::size_t index, double loss_ratio) {
 
 void TestMesh::inject_captured_frame(std::size_t sender, std::size_t receiver, const Frame& frame) {
   hosts_[receiver]->backbone.capture_frame(LinkAddress{sender}, frame);
+}
+
+void TestMesh::inject_station_event(std::size_t index, const StationEvent& event) {
+  hosts_[index]->access.on_station_event(event);
 }
 
 void TestMesh::kill_node(std::size_t index) {

@@ -38,6 +38,8 @@ class TestMesh {
   void enable_capture(std::size_t index, double loss_ratio = 0);
   /// Passes `frame` to the monitor interface of `receiver`, as if `sender` had sent it to another.
   void inject_captured_frame(std::size_t sender, std::size_t receiver, const Frame& frame);
+  /// Passes `event` to the node, as if the hostapd of its access radio had reported it.
+  void inject_station_event(std::size_t index, const StationEvent& event);
 
   /// Cuts the node's power. Its operation handles must have been destroyed.
   void kill_node(std::size_t index);

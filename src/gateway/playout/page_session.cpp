@@ -79,10 +79,12 @@ void PageSession::on_text(std::string_view text) {
   if (needs_answer) asked_at_ = now;
   if (!client_) return;
   context.cell->record_page(*client_, /*is_waiting=*/!is_inactive);
+  // One phone can use any number of IP addresses, so its sample has its radio's address as the key.
+  const auto station = context.cell->find_station(*client_);
   if (const auto associated_at = context.cell->find_association_time(*client_);
-      associated_at && message->status.silence_time > 0)
+      station && associated_at && message->status.silence_time > 0)
     context.roam_times.record_arrival(
-        static_cast<std::uint64_t>(client_->id),
+        static_cast<std::uint64_t>(*station),
         *associated_at - (now - from_milliseconds(message->status.silence_time)));
   if (!was_watching && from_milliseconds(message->status.waited_time) > kSegmentDuration)
     context.cell->record_stalled_page(*client_);

@@ -418,6 +418,28 @@ TEST_F(PageSessionTest, ALateFeedIsMarkedAndItsSessionsAreNotGood) {
   EXPECT_FALSE(is_listed_as_late());
 }
 
+TEST_F(PageSessionTest, OnePhoneWithManyAddressesCannotLengthenTheDelayOfOthers) {
+  const test::Camera camera(mesh, nodes[0]);
+  const auto report_slow_roam = [&](ViewerId address, LinkAddress station) {
+    mesh.inject_station_event(nodes.back(), {station, /*is_associated=*/true});
+    RecordingLink other_link;
+    PageSession(pages, other_link, cell::Client{address, [=] { return station; }})
+        .on_text(R"({"state":"stalled","request":1,"segment":0,"silence_ms":4000})");
+  };
+  const auto measure_live_delay = [&] {
+    RecordingLink viewer_link;
+    PageSession viewer(pages, viewer_link, cell::Client{ViewerId{2}, [] { return std::nullopt; }});
+    viewer.on_text(R"({"state":"starting","request":1,"watch":{"name":"/site/video"}})");
+    mesh.run_for(20s);
+    return viewer_link.list_play_delays().back();
+  };
+  mesh.run_for(10s);
+  for (std::uint64_t id = 100; id < 132; ++id) report_slow_roam(ViewerId{id}, LinkAddress{100});
+  EXPECT_LT(measure_live_delay(), 5000);
+  for (std::uint64_t id = 200; id < 232; ++id) report_slow_roam(ViewerId{id}, LinkAddress{id});
+  EXPECT_GT(measure_live_delay(), 5800);
+}
+
 TEST_F(PageSessionTest, HoldsTheFirstSegmentOfANewFeedUntilTheNextCanFollowInTime) {
   const test::Camera camera(mesh, nodes[0]);
   start_watching();
