@@ -26,3 +26,8 @@ A publisher that starts with no records [keeps the limit of 10 s](bug-busy-backb
 A pole that hears nothing cannot tell that from being cut off.
 
 With the fix disabled, `APoleThatHearsOnlySummariesFor20SecondsWaitsForItsNeighbor` failed.
+
+**One restart in a hundred.** The chain's script still failed in 1 of 190 runs at 38ae53e0 and 2 of 190 at d0cbddac, and a chain of 12 in virtual time, restarted six times, on 2 of 200 seeds.
+The first guess was that extensions of under 0.5 s, which are not announced at once, lapse along the chain. Adding them up changed nothing: 4 of 600 seeds. A trace of the waits showed the cause.
+The records had reached a pole that was not yet ready, and its neighbour's pull failed for 3 s. That neighbour had reconciled with it before, so its unknown hash extended nothing, and the whole chain became ready.
+A pole that has pulled missed records now extends the wait while an unready neighbour has fewer: 0 of 400 seeds. One seed of those has a pole with no records at all that becomes ready after 1.2 s, which serves nothing stale.

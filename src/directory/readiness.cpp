@@ -70,6 +70,7 @@ void Readiness::on_records_pulled(const Bundle& records) {
   // Records that were published since the start say nothing about those that were missed.
   const Duration min_age = catch_up_->last_pull_at - catch_up_->started_at - kStartSkewAllowance;
   if (std::ranges::any_of(records, [&](const auto& record) { return record.age >= min_age; })) {
+    catch_up_->min_record_count = context_.get_fingerprints().list_range({}).size();
     extend_catch_up(kListeningPeriod, kMaxRelayedWait);
   }
 }
@@ -82,6 +83,9 @@ void Readiness::on_summary(Neighbor sender, const Summary& summary, bool is_hash
     catch_up_->unready_neighbors.erase(sender);
   } else if (is_pole) {
     catch_up_->unready_neighbors.insert(sender);
+    // Under loss, that neighbour's pull can take longer than the wait that it has adopted.
+    if (summary.record_count < catch_up_->min_record_count)
+      extend_catch_up(kListeningPeriod, kMaxRelayedWait);
   }
   if (summary.is_ready || (!is_hash_known && !catch_up_->reconciled_neighbors.contains(sender))) {
     // A ready neighbour with other records is worth the wait for a handshake under heavy loss.

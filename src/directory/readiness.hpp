@@ -52,6 +52,8 @@ class Readiness {
     unsigned tick_count = 0;
     /// Missed records may be on their way until then, to this node or to one that it can reach.
     TimePoint extended_until = TimePoint::min();
+    /// The number of records after the last pull of missed ones. A pole with fewer lacks some.
+    std::size_t min_record_count = 0;
     std::set<Neighbor> reconciled_neighbors;
     std::set<Neighbor> unready_neighbors;
     std::set<StreamId> confirmed_streams;

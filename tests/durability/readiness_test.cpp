@@ -23,7 +23,7 @@ class ReadinessTest : public SiteFixture {
         sign_stream({.name = name, .version = 1, .layer_kbps = {1}, .segment_count = 1}, crew)
             .value();
     EXPECT_TRUE(get_directory(index).publish_record(clip->packet, crew.certificate->packet));
-    return clip->id;
+    return newest_clip = clip->id;
   }
 
   /// Stops the poles from `first` on, and starts them together once pole 1 has new records.
@@ -50,6 +50,7 @@ class ReadinessTest : public SiteFixture {
 
   Identity crew = create_publisher();
   std::size_t clip_count = 0;
+  StreamId newest_clip{};
 };
 
 TEST_F(ReadinessTest, AChainThatRestartsWaitsForTheRecordsOfItsFirstPole) {
@@ -88,6 +89,24 @@ TEST_F(ReadinessTest, APoleThatHearsOnlySummariesFor20SecondsWaitsForItsNeighbor
            has_message(wire, MessageType::directory_summary);
   };
   expect_restart_to_catch_up(3, 1, 30s);
+}
+
+TEST_F(ReadinessTest, APoleWithMissedRecordsKeepsItsNeighborWaitingForThem) {
+  build_chain(3, 0);
+  expect_restart_to_catch_up(2, 1, 10s);
+  // Poles 2 and 3 restart 10 s from now, and first agree with each other. Pole 2 then loses pole 1
+  // just after it has pulled the new record, and pole 3's pull of it fails for longer than 3 s.
+  const TimePoint start = scheduler.now() + 10s;
+  bool has_pulled = false;
+  frame_filter = [&](std::size_t sender, std::size_t, Bytes& wire) {
+    if (scheduler.now() <= start || scheduler.now() >= start + 7s) return true;
+    has_pulled = has_pulled || get_directory(2).is_stream_known(newest_clip);
+    if (sender == 1) return scheduler.now() >= start + 1500ms && !has_pulled;
+    return !has_pulled || (!has_message(wire, MessageType::directory_records) &&
+                           !has_message(wire, MessageType::directory_push));
+  };
+  expect_restart_to_catch_up(2, 1, 15s);
+  frame_filter = {};
 }
 
 TEST_F(ReadinessTest, ARingStopsWaitingWhenTheReadyPoleIsGone) {
