@@ -44,10 +44,11 @@ def test_a_pole_sleeps_for_its_turn_and_is_not_taken_for_dead(site: Site, tmp_pa
         page.click_element(f".asleep[aria-label={sleeper.label}]")
         page.wait_for_text("Asleep for another")
         page.save_screenshot(tmp_path / "asleep.png")
+        # The pole repeats its notice for 1.6 s before it switches its radios off.
+        wait_until(lambda: "asleep for" in sleeper.log_path.read_text(), "the start of its sleep")
         wait_until(lambda: len(gate.get_status()["routes"]) == 2, "the end of its routes")
         assert not crew.get_publication(CLIP)["is_safe_to_leave"]
         assert barn.fetch_digests(CLIP)
-        assert "asleep for" in sleeper.log_path.read_text()
         page.wait_for_text("None. No pole reports a problem.")
         assert gate.get_status()["is_night"]
         assert gate.run_json("night", "show")["turn_seconds"] == 120
