@@ -2,7 +2,7 @@
 """Estimates the highest played_kbps.mean that airtime allows for the audience of a site.
 
 A linear programme chooses a rate for each stream at each pole, for snapshots of the audience.
-docs/roofline.md lists the assumptions. It needs PuLP (Debian: python3-pulp).
+docs/design/roofline.md lists the assumptions. It needs PuLP (Debian: python3-pulp).
 """
 
 import argparse

@@ -1,4 +1,4 @@
-"""The airtime limits that a site's audience must respect, at one time. See docs/roofline.md."""
+"""The airtime limits that a site's audience must respect. See docs/design/roofline.md."""
 
 import json
 import math

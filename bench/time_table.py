@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Prints where a finished run's live delay and airtime go, as Markdown tables.
 
-It reads the history of `ridgecast simulate` or `emulate`; docs/history.md describes the events.
+It reads the history of `ridgecast simulate` or `emulate` (docs/reference/history.md).
 """
 
 import argparse

@@ -14,7 +14,7 @@ buffers never refilled, and every dip of the capacity froze viewers. Three thing
 
 Nodes were admitted up to the radio's limit, 24 or 25 on the site of `NodeAdmissionTest`, where [node-admission.md](node-admission.md) had chosen 19. That site collapsed on 9 of test seeds 121 to 160.
 
-**Fix.** Admission follows the queue's slack ([last-hop.md](../docs/last-hop.md#load-and-admission)). Nodes leave a margin, and that site passes on all of those 40 seeds.
+**Fix.** Admission follows the queue's slack ([last-hop.md](../docs/design/last-hop.md#load-and-admission)). Nodes leave a margin, and that site passes on all of those 40 seeds.
 
 | design, each on top of the last unless marked | *over*, seeds 1 and 2 | *crowd*, seeds 1 and 2 |
 | --- | --- | --- |

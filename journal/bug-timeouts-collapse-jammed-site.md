@@ -19,7 +19,7 @@ Backoffs advance only in idle time, so in a jam a frame waits for hundreds of mi
 and healthy neighbours seemed silent. Requests and control took 0.17 of the channel, and base layers 0.09 in place of 0.16.
 On jammed-landing, the saturation penalty also changed the cost of every link inside the jam, at different times. That caused about 400 route broadcasts a second.
 
-**Fix.** One measured [saturation delay](../docs/routing.md) lengthens all those timeouts. Earlier attempts lengthened one at a time, and any one that remains keeps the channel full.
+**Fix.** One measured [saturation delay](../docs/design/routing.md) lengthens all those timeouts. Earlier attempts lengthened one at a time, and any one that remains keeps the channel full.
 Only the links into a saturated area are penalised. `base_priority` now also reports a base layer that is missed in such a collapse.
 
 | site 9439009 for 62 s, 4 to 8 tuning seeds | good sessions |

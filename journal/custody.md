@@ -56,7 +56,7 @@ publisher. The nearest pole was then destroyed and not replaced. 230 s later, st
 power and the next two poles were destroyed. A new pole fetched all 1,833 acknowledged layers intact: 119 clips,
 and 221 segments of two feeds.
 
-A third run, on ff41b8a, is in `docs/custody.md`. Its first comparison lacked 8 layers, because `get` discards its output when
+A third run, on ff41b8a, is in `docs/design/custody.md`. Its first comparison lacked 8 layers, because `get` discards its output when
 a later, unacknowledged segment is incomplete. A `get` of only the acknowledged part returned them intact.
 
 ## Fewer messages under a backlog

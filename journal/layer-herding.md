@@ -1,7 +1,7 @@
 # Layer herding
 
 Viewers changed quality three to four times a minute. Two loops acted on each viewer: the airtime controllers on its path, and a receiver
-that dropped layers and probed. [docs/layer-control.md](../docs/layer-control.md) describes the one loop that replaces them.
+that dropped layers and probed. [docs/design/layer-control.md](../docs/design/layer-control.md) describes the one loop that replaces them.
 
 Figures are single runs on small generated sites with seeds 1 to 18, which were also used for tuning. Good ratios are means, kbps
 geometric means, switches a minute medians, and swings totals. The commit "Prototype layer-control variants behind environment variables"

@@ -1,7 +1,7 @@
 # What each mechanism gains
 
 The mechanisms were tuned together, so nothing showed that each one was worth its cost. Each was turned off alone
-(`--strategy ridgecast-MECHANISM`, see docs/scenarios.md). Figures are from the simulator at commit 883bbbc unless
+(`--strategy ridgecast-MECHANISM`, see docs/reference/scenarios.md). Figures are from the simulator at commit 883bbbc unless
 another is named; later tuning is not in them.
 
     sed 's/^duration_s = 150/duration_s = 90/' scenarios/festival-1000.toml > festival-90s.toml

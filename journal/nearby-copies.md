@@ -36,7 +36,7 @@ that the copy does not use. It gave 1,054 and 1,059 kbps against 1,074 and 1,070
 
 ## Gains and costs
 
-`docs/nearby-copies.md` has the current figures. At equal video (`long-tail`, `--layers 1`), the backbone's airtime falls by
+`docs/design/nearby-copies.md` has the current figures. At equal video (`long-tail`, `--layers 1`), the backbone's airtime falls by
 40-44%, and phones supply 7-8% of the bytes. With all layers the backbone is busy, so the weights favour phones: they supply
 33-36%, and access airtime rises by 57-96%. Airtime summed over all radios then changes little, but it moves from the one shared
 channel to twelve. With browsers the whole saving goes into quality (23-63% more).

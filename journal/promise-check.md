@@ -400,7 +400,7 @@ The checker accepts `not_found` from a pole that is cut off just after it lost i
 That is documented, but `not_ready` would be the right answer of an empty pole. The first two runs
 also exposed three errors of the harness, and 103 deliveries of seed 9101 had no reference data. The first attempt at seed 9105 was lost, apparently
 to a SIGHUP that a paused pole got when the launching shell ended. A pole that restarts after a change of camera lowers a live playlist's
-sequence numbers; `docs/gateway.md` now says so.
+sequence numbers; `docs/reference/gateway.md` now says so.
 
 ### Promise 5 fails after a sharp fall of a cell's rate
 
@@ -478,5 +478,5 @@ The test itself uses nodes, and did fail when that commit was reverted. [failure
 ### An empty pole can still answer `not_found`
 
 With real daemons, a wiped and isolated pole answered `not_ready` for an acknowledged clip. Chromium showed "No signal", and played once the other poles returned. Two cases gave a false `not_found`,
-as `docs/directory.md` allows: a restart after a phone had offered another clip's record, because `offered_record_count_` is not stored, and a second wiped pole as the only neighbour.
+as `docs/design/directory.md` allows: a restart after a phone had offered another clip's record, because `offered_record_count_` is not stored, and a second wiped pole as the only neighbour.
 The count is now stored. After that fix and two to layer control, the same check of 8b8def7 on seed 9133 found no violation, and detected all 11 planted faults.

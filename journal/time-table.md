@@ -15,7 +15,7 @@ Tables are of seed 6001, from 50 s to the end; the other seeds are in brackets w
 | | measured | limit | how the limit was counted |
 | --- | --- | --- | --- |
 | camera to screen, median | 6.92 s | 3.8 s with whole segments | 2 s of capture, 0.3 s to the median viewer of a full pole, and 1.5 s of buffer for a change of pole (1 s of lost beacons and a 0.5 s retune) |
-| picture | 595 kbps | 1,043 kbps at 50% busy, 1,573 with an ideal schedule | the [linear programme](../docs/roofline.md) on unicast trees. The access radios alone allow about 1,940 |
+| picture | 595 kbps | 1,043 kbps at 50% busy, 1,573 with an ideal schedule | the [linear programme](../docs/design/roofline.md) on unicast trees. The access radios alone allow about 1,940 |
 | tap to picture, median | 0.69 s | 0.01 s | one 75 kB base layer at 87 Mbit/s |
 
 The delay and the picture are each within twice the limit of today's design, so only a change of design gains much.

@@ -7,8 +7,8 @@ namespace ridgecast::control {
 inline constexpr int kProtocolVersion = 1;
 inline constexpr std::size_t kMaxMessageSize = 16 << 20;
 
-/// A request, reply or event of the control protocol (docs/cli.md). On the wire it is one TLV
-/// element that holds an element of JSON text and then one element for each attachment.
+/// A request, reply or event of the control protocol (docs/reference/cli.md). On the wire it is one
+/// TLV element that holds an element of JSON text and then one element for each attachment.
 struct Message {
   Json header;
   std::vector<Bytes> attachments;

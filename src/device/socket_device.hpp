@@ -10,7 +10,7 @@
 
 namespace ridgecast {
 
-/// The LinkDevice of the daemon, the simulator and the emulator. See docs/devices.md.
+/// The LinkDevice of the daemon, the simulator and the emulator. See docs/reference/devices.md.
 ///
 /// A frame counts as queued while SIOCOUTQ includes it. A frame that SIOCOUTQ never includes (on a
 /// wire, in a tunnel, or with a driver that releases buffers early) counts until its nominal

@@ -7,7 +7,8 @@
 #include "directory/fingerprint_set.hpp"
 #include "directory/show_document.hpp"
 
-// The directory's signed records, each an NDN Data packet. docs/directory.md gives their encoding.
+// The directory's signed records, each an NDN Data packet. docs/design/directory.md gives their
+// encoding.
 namespace ridgecast {
 
 /// Only a faulty or stolen key signs a version from here up.

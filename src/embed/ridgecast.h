@@ -1,4 +1,4 @@
-/* libridgecast: runs a Ridgecast node inside an app. See docs/embedding.md.
+/* libridgecast: runs a Ridgecast node inside an app. See docs/reference/embedding.md.
  *
  * The node runs on a thread of its own. The functions block, and any thread may call them, but one
  * session serves one thread at a time. */

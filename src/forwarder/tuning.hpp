@@ -5,7 +5,7 @@
 namespace ridgecast {
 
 /// The constants of airtime allocation, the same on every site and link. A load or a utilization is
-/// a share of the time, from 0 to 1. docs/layer-control.md explains the loop, and
+/// a share of the time, from 0 to 1. docs/design/layer-control.md explains the loop, and
 /// journal/airtime-controller.md and journal/layer-herding.md have the measurements.
 struct Tuning {
   /// The load at which a layer of average value is just kept. Beyond it, backoffs hardly advance.

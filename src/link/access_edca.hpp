@@ -6,7 +6,7 @@
 #include "link/access_category.hpp"
 
 /// The EDCA parameters of a pole's access radio and of its phones. `provision` writes them for
-/// hostapd, and the radio model uses them (rule 16 of docs/radio-model.md).
+/// hostapd, and the radio model uses them (rule 16 of docs/design/radio-model.md).
 namespace ridgecast {
 
 /// One queue's parameters. It sends one aggregate for each channel access: its TXOP limit is 0.

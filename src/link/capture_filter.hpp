@@ -9,7 +9,7 @@ namespace ridgecast {
 
 /// Selects among the unicast frames that a monitor interface hears between other nodes on the
 /// device's UDP port. It compares only bytes at bounded offsets, so that a classic BPF program of
-/// at most 4,096 instructions can apply it in the kernel. See docs/devices.md.
+/// at most 4,096 instructions can apply it in the kernel. See docs/reference/devices.md.
 struct CaptureFilter {
   static constexpr std::size_t kMaxSenderCount = 64;
   static constexpr std::size_t kMaxPrefixCount = 128;

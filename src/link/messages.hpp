@@ -6,7 +6,7 @@
 #include "base/time.hpp"
 #include "link/link_device.hpp"
 
-// The messages of the block transport. docs/link-protocol.md gives their wire formats.
+// The messages of the block transport. docs/reference/link-protocol.md gives their wire formats.
 
 namespace ridgecast {
 

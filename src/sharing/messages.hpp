@@ -4,7 +4,8 @@
 
 #include "content/stream.hpp"
 
-/// The messages by which holders list their copies and poles read them; see docs/nearby-copies.md.
+/// The messages by which holders list their copies and poles read them; see
+/// docs/design/nearby-copies.md.
 namespace ridgecast::sharing {
 
 /// So that a message fits one frame.

@@ -86,7 +86,7 @@ class SocketDeviceTest : public testing::Test, DeviceKernel {
       [this] { on_drained(); }};
 };
 
-// The expected rates are those of ns-3 in docs/radio-model.md.
+// The expected rates are those of ns-3 in docs/design/radio-model.md.
 TEST_F(SocketDeviceTest, ReportsTheCaptureRateOfTheLastCompletePeriod) {
   const auto capture_frames = [&](int count, Duration interval) {
     for (; count > 0; --count) {

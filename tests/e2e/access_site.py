@@ -50,7 +50,7 @@ class ViewerResult:
         return self.has_started_in_time() or not self.was_refused
 
     def is_good(self) -> bool:
-        """The definition of a good session in docs/scenarios.md."""
+        """The definition of a good session in docs/reference/scenarios.md."""
         is_smooth = self.frozen_s <= 0.01 * self.watched_s
         is_timely = self.has_started_in_time() and self.max_delay_s <= 8
         return is_timely and is_smooth and not self.was_refused

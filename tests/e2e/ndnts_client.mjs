@@ -1,4 +1,4 @@
-// A client that uses unmodified NDNts and docs/protocol.md, and none of Ridgecast's code.
+// A client that uses unmodified NDNts and docs/reference/protocol.md, and none of Ridgecast's code.
 // Usage: node ndnts_client.mjs SOCKET_PATH|WEBSOCKET_URL SITE_CERTIFICATE COMMAND NAME [KEY]
 import assert from "node:assert/strict";
 import { createHash, createPrivateKey } from "node:crypto";

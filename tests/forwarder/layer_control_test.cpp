@@ -1,4 +1,5 @@
-// The closed loop of docs/layer-control.md: several senders' flow tables around a model channel.
+// The closed loop of docs/design/layer-control.md: several senders' flow tables around a model
+// channel.
 
 #include <deque>
 #include <numeric>

@@ -5,8 +5,8 @@
 #include "content/playout_target.hpp"
 #include "player/player_policy.hpp"
 
-/// The text messages on a page's channel, which are JSON objects; docs/page-channel.md defines
-/// them.
+/// The text messages on a page's channel, which are JSON objects; docs/reference/page-channel.md
+/// defines them.
 namespace ridgecast::gateway {
 
 /// The first byte of each binary message from the pole. Those from the page are all copy messages.

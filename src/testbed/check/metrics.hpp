@@ -4,7 +4,7 @@
 
 #include "testbed/check/session.hpp"
 
-/// The groups of keys in summary.json. docs/scenarios.md defines each key.
+/// The groups of keys in summary.json. docs/reference/scenarios.md defines each key.
 namespace ridgecast::testbed {
 
 using SessionList = std::vector<const Session*>;

@@ -4,7 +4,7 @@
 
 #include "testbed/scenario/site_plan.hpp"
 
-/// The records of a history. docs/history.md describes each field.
+/// The records of a history. docs/reference/history.md describes each field.
 namespace ridgecast::testbed {
 
 /// One segment of one version of one name.

@@ -8,7 +8,7 @@ Steps:
   2. One custodian is destroyed. The operator moves a second custodian's hardware to its site,
   and copies
      the destroyed pole's provisioned files to it. With --control, data_directory is deleted too.
-Expected (docs/custody.md): the second custodian is now silent, so after 60 s there is a new copy.
+Expected (docs/design/custody.md): the second custodian is silent, so a new copy follows in 60 s.
 Observed: two poles hold the clip, with no end, while two empty poles are their neighbours.
 """
 import shutil

@@ -9,7 +9,7 @@ Steps:
   6 s
      into the feed. With --control the time is 30 s into it, which cuts off fewer than 16 segments.
   3. Two custodians die. The third dies 100 s later.
-Expected (docs/custody.md): the empty poles get the kept segments after 60 s, so the feed still
+Expected (docs/design/custody.md): empty poles get the kept segments after 60 s, so the feed still
 plays. Observed: no copy is made, and the feed, which `ls --all` lists as active, is lost.
 """
 import signal

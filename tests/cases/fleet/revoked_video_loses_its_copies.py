@@ -9,7 +9,7 @@ Steps:
      --control the time is right.
   3. Replace the disks of the three custodians, one at a time, 35 s apart.
   4. Correct the time, as the runbook says, and fetch the clip.
-Expected (docs/custody.md, docs/lifecycle.md): a revocation does not end custody, so each new
+Expected (docs/design/custody.md, docs/lifecycle.md): a revocation does not end custody, so each new
 disk gets a copy within 20 s, and the corrected revocation serves the clip again. Observed: no
 copy is made. `revoke` reports the version as kept, and no node has its bytes.
 """

@@ -1,4 +1,4 @@
-"""Clients of a daemon's control socket (docs/cli.md) and NDN socket (docs/protocol.md)."""
+"""Clients of a daemon's control socket and NDN socket (docs/reference)."""
 
 import contextlib
 import io

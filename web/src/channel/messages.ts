@@ -1,4 +1,4 @@
-// The messages of /channel. docs/page-channel.md defines them.
+// The messages of /channel. docs/reference/page-channel.md defines them.
 import type { CatalogPage, ResolvedStream } from "../common/api";
 
 /** The first byte of a binary message from the pole. */

@@ -2,7 +2,8 @@ import { TimeoutError } from "../common/async";
 import type { SinkFactory } from "./media_sink";
 import { MseSink } from "./mse_sink";
 import { drawNativePicture } from "./picture_decoder";
-// Six four-layer frames, 360 lines at the top, that turn from red to green. See docs/gateway.md.
+// Six four-layer frames, 360 lines at the top, that turn from red to green.
+// See docs/reference/gateway.md.
 import probeUrl from "./probe.mp4?inline";
 import { WasmDecoder } from "./wasm/wasm_decoder";
 import { WasmSink } from "./wasm/wasm_sink";
