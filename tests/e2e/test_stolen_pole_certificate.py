@@ -1,4 +1,4 @@
-"""The runbook's step that ends browsers' trust in a stolen pole's TLS certificate."""
+"""The manual's step that ends browsers' trust in a stolen pole's TLS certificate."""
 
 import shutil
 import subprocess

@@ -1,8 +1,8 @@
 #!/usr/bin/python3 -B
-"""CUS6, CUS8, runbook "Sizing disks": copies made for low batteries are never released, and fill
+"""CUS6, CUS8, "Sizing disks": copies made for low batteries are never released, and fill
 the site.
 
-Twelve poles have together twice the room that three copies of two clips need, as the runbook
+Twelve poles have together twice the room that three copies of two clips need, as the manual
 asks. After the first clip, the batteries of the poles that hold it run low, three at a time, and
 then all recover.
 Expected: the second clip is published. --control keeps all batteries charged.

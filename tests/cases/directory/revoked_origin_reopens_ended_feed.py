@@ -2,7 +2,7 @@
 """DIR12, COR11: revoking a dead pole turns a feed that has ended into a running one, for good.
 
 Trigger: a feed is published through a pole with --key. The pole loses power, restarts and ends the
-feed. It later dies, and the operator revokes its key, as the runbook says.
+feed. It later dies, and the operator revokes its key, as the manual says.
 Expected: the feed, whose own key is valid, keeps its length, and a session plays to its end.
 Control: the operator revokes another dead pole.
 """

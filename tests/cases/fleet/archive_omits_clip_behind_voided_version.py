@@ -2,7 +2,7 @@
 """EXP7, EXP8: `export --all` exits with 0 without a clip that `ls` lists and `get` plays.
 
 A stolen key replaces the crew's clip by a version with --retention. The operator follows the
-runbook (`revoke --keep-before`), so the crew's clip returns. The thief's version then expires.
+manual (`revoke --keep-before`), so the crew's clip returns. The thief's version then expires.
 --control publishes the thief's version with no retention. Harness: tests/cases/fleet.
 """
 import time

@@ -7,7 +7,7 @@ Steps:
   2. Kill `publish` and the camera's daemon, as a power loss does, and start the daemon 2 s
   later, as
      systemd does. --control kills only `publish`.
-Expected (docs/operations.md): `lost_source` once the feed has had "no segment for 6 s".
+Expected (docs/monitoring.md): `lost_source` once the feed has had "no segment for 6 s".
 Observed: no alert at all. The map lists the feed as running for 30 s, and then a healthy camera.
 """
 import json

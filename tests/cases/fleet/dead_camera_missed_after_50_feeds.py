@@ -5,7 +5,7 @@ fails.
 Steps:
   1. Publish and end 50 short feeds, /hartwell/live/friday/act-NN. --control publishes 49.
   2. Start /hartwell/live/sunday/act-01, and then kill its camera for good.
-Expected (docs/operations.md): `dead_camera` within about 10 s.
+Expected (docs/monitoring.md): `dead_camera` within about 10 s.
 Observed: the camera disappears from the map with no alert, and /metrics never lists the stage.
 """
 import signal

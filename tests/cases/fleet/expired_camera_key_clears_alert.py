@@ -5,7 +5,7 @@ fails.
 Steps:
   1. A camera whose key is valid for one day publishes a feed.
   2. Publish the record that `set-time` signs two days later. With --control it is half a day later.
-Expected (docs/operations.md): `key_expiry` is "critical once it has ended".
+Expected (docs/monitoring.md): `key_expiry` is "critical once it has ended".
 Observed: within a second the camera and its alert leave the map, while the stage is off the air.
 """
 import time

@@ -3,7 +3,7 @@
 Usage: SCRIPT CHECKOUT [--control]. Exit status: 1 fault, 0 right, 2 set-up failed.
 Steps: as expired_camera_key_clears_alert.py, but p2's map is first opened 8 s after the expiry.
 With --control it is also opened once before.
-Expected (docs/operations.md): "A camera whose key has ended stays on the map for 48 hours".
+Expected (docs/monitoring.md): "A camera whose key has ended stays on the map for 48 hours".
 """
 import time
 

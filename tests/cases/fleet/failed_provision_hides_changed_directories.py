@@ -5,7 +5,7 @@ fails.
 Steps:
   1. Provision 20 poles, and keep a copy of the files as those that are installed.
   2. Add a setting to one pole's ridgecastd.toml, with a typing error. --control types it correctly.
-  3. Replace the operator's token as docs/operations.md says: delete its file and provision again.
+  3. Replace the operator's token as docs/monitoring.md says: delete its file and provision again.
      If that fails, correct the setting and repeat the command.
   4. Copy each directory that any of these runs listed as new or updated.
 Expected (docs/deployment.md): `--json` lists the directories to copy, so every pole gets the new

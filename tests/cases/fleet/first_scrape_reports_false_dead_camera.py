@@ -7,7 +7,7 @@ Steps:
   1. Open p1's map while a feed runs, and close it. --control leaves it open.
   2. End the feed with one Ctrl-C, wait for exit status 0, and shut the camera down.
   3. Scrape p1's /metrics 15 s later.
-Expected (docs/operations.md): `dead_camera` only for "the publisher of a running feed".
+Expected (docs/monitoring.md): `dead_camera` only for "the publisher of a running feed".
 Observed: ridgecast_node_alert{cause="dead_camera",severity="critical"} 1, on which the rule
 RidgecastNodeFault fires at once.
 """

@@ -1,8 +1,8 @@
 #!/usr/bin/python3 -B
-"""CUS11: an off-site relay with `custody_mb = 0` takes no custody, also after the runbook's
+"""CUS11: an off-site relay with `custody_mb = 0` takes no custody, also after the manual's
 "Sizing disks".
 
-Trigger: fleet.toml has the runbook's `custody_mb = 49152`. Control: it has another key.
+Trigger: fleet.toml has the manual's `custody_mb = 49152`. Control: it has another key.
 """
 from harness.case import run_case
 from harness.sites.fleet import FleetSite

@@ -6,7 +6,7 @@ Steps:
   1. Give p2 a disk with room for about 6 MiB of video, and the default `custody_mb`. With --control
      the disk has room, and `custody_mb = 6` is the limit.
   2. Publish clips until p2 takes no more of them.
-Expected (docs/operations.md, docs/runbook.md): the map warns when a pole's store is 90% full.
+Expected (docs/monitoring.md): the map warns when a pole's store is 90% full.
 Observed: no alert. The map and /metrics show a store that is 0% full.
 """
 import subprocess

@@ -4,7 +4,7 @@ Usage: PREVIOUS_CHECKOUT=DIRECTORY SCRIPT CHECKOUT [--control]
 Exit status: 1 with the fault, 0 without it, 2 if the set-up fails.
 Steps:
   1. Provision and start three poles with the previous release, and upgrade them with `fleet`.
-  2. With the new `ridgecast`, replace the operator's token as docs/operations.md says: delete
+  2. With the new `ridgecast`, replace the operator's token as docs/monitoring.md says: delete
   its file,
      provision again and copy the configuration. Restart p1. --control also installs the new
      daemon on it.

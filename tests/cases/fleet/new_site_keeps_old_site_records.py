@@ -1,11 +1,11 @@
 #!/usr/bin/python3 -B
-"""After the runbook's change of site key, poles still obey the directory records of the old key.
+"""After the manual's change of site key, poles still obey the directory records of the old key.
 Usage: SCRIPT CHECKOUT [--control]. Exit status: 1 with the fault, 0 without it, 2 if the set-up
 fails.
 Steps:
   1. On three poles, publish /hartwell/replay/goal twice, and send a safety announcement.
-  2. Follow docs/runbook.md, "The operator's computer": create a new site, provision every pole
-  again,
+  2. Follow docs/stolen-devices.md, "The operator's computer": create a new site, provision every
+  pole again,
      copy the files and restart. With --control, each pole's data_directory is deleted too.
   3. Publish /hartwell/replay/goal with a key of the new site, fetch it, and export the archive.
 Expected: the clip plays, the archive is written, and the old key's announcement is gone. A daemon

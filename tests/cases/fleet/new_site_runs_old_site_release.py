@@ -1,11 +1,11 @@
 #!/usr/bin/python3 -B
-"""After the runbook's change of site key, poles still execute the package that the old key signed.
+"""After the manual's change of site key, poles still execute the package that the old key signed.
 Usage: SCRIPT CHECKOUT [--control]. Exit status: 1 with the fault, 0 without it, 2 if the set-up
 fails.
 Steps:
   1. Switch three poles to a release with a package and a configuration. --control only stages it.
-  2. Follow docs/runbook.md, "The operator's computer": create a new site, provision every pole
-  again,
+  2. Follow docs/stolen-devices.md, "The operator's computer": create a new site, provision every
+  pole again,
      copy the files and restart.
 Expected: the poles run the installed program with the new files, and `fleet status` shows
 release 0. A daemon that refuses to start on another site's data_directory also passes. Observed:

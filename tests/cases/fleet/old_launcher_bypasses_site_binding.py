@@ -5,8 +5,8 @@ set-up failed. Steps:
   1. Three poles have 82b5ee6 installed and an announcement. `fleet` switches them to CHECKOUT.
   2. Copy a new site's files to p1, keep its data_directory, and restart it as systemd does. With
   --control, CHECKOUT is also the installed program.
-Expected (docs/runbook.md): "With another site's certificate the daemon exits with status 2, runs
-no release and leaves the store as it is".
+Expected (docs/stolen-devices.md): "With another site's certificate the daemon exits with status 2,
+runs no release and leaves the store as it is".
 """
 import shutil
 

@@ -3,7 +3,7 @@
 Usage: PREVIOUS_CHECKOUT=(82b5ee6) SCRIPT CHECKOUT [--control]. Exit status: 1 fault, 0 right, 2
 set-up failed. Steps:
   1. Under 82b5ee6, site A switches three poles to a release whose player is "thief".
-  2. The site key is replaced as the runbook of 82b5ee6 says, which keeps data_directory.
+  2. The site key is replaced as the manual of 82b5ee6 says, which keeps data_directory.
   3. Site B publishes a clip, and runs `fleet send` with no switch. --control omits the send.
   4. CHECKOUT is installed on the poles.
 Expected (docs/fleet.md): "Releases run only under the site key that signed them".

@@ -2,7 +2,7 @@
 """A store that two sites wrote keeps the old site's poles, so `export --all` exits with 3.
 Usage: PREVIOUS_CHECKOUT=(82b5ee6) SCRIPT CHECKOUT [--control]. Exit status: 1 fault, 0 right, 2
 set-up failed. Steps:
-  1. Under 82b5ee6, site A publishes a clip. Its key is replaced as that version's runbook says,
+  1. Under 82b5ee6, site A publishes a clip. Its key is replaced as that version's manual says,
   which keeps data_directory (--control deletes it), and site B publishes a clip.
   2. Install CHECKOUT, and run `export --all` with every pole running.
 Expected: exit status 0, no alert, and no custody of site A's clip, which nobody can list or

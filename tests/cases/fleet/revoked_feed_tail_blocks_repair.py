@@ -5,7 +5,7 @@ Usage: SCRIPT CHECKOUT [--control]. Exit status: 1 with the fault, 0 without it,
 fails.
 Steps:
   1. A camera publishes a feed of 42 s to three poles. Two empty poles then start.
-  2. Follow docs/runbook.md, "A stolen device": revoke the camera's key with --keep-before a time
+  2. Follow docs/stolen-devices.md: revoke the camera's key with --keep-before a time
   6 s
      into the feed. With --control the time is 30 s into it, which cuts off fewer than 16 segments.
   3. Two custodians die. The third dies 100 s later.

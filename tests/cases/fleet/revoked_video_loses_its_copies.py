@@ -5,10 +5,10 @@ Usage: SCRIPT CHECKOUT [--control]. Exit status: 1 with the fault, 0 without it,
 fails.
 Steps:
   1. Publish a clip to three of four poles. The crew's laptop is stolen.
-  2. Run the runbook's `revoke --keep-before '90m ago'`, whose time is too early for this clip. With
+  2. Run the manual's `revoke --keep-before '90m ago'`, whose time is too early for this clip. With
      --control the time is right.
   3. Replace the disks of the three custodians, one at a time, 35 s apart.
-  4. Correct the time, as the runbook says, and fetch the clip.
+  4. Correct the time, as the manual says, and fetch the clip.
 Expected (docs/design/custody.md, docs/lifecycle.md): a revocation does not end custody, so each new
 disk gets a copy within 20 s, and the corrected revocation serves the clip again. Observed: no
 copy is made. `revoke` reports the version as kept, and no node has its bytes.

@@ -1,7 +1,7 @@
 #!/usr/bin/python3 -B
 """After `revoke`, a stolen pole's TLS certificate is still valid under `authority.crt`.
 
-Expected: OpenSSL refuses it. --control also replaces the authority, as docs/runbook.md says.
+Expected: OpenSSL refuses it. --control also replaces the authority, as docs/stolen-devices.md says.
 """
 import shutil
 import subprocess

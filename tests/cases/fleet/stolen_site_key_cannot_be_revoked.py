@@ -2,7 +2,7 @@
 """Poles obey a stolen site key until each one has been provisioned for a new site.
 
 Steps: revoke the site's certificate, and send a release with a copy of its key. --control creates a
-new site and provisions the poles for it, as docs/runbook.md says.
+new site and provisions the poles for it, as docs/stolen-devices.md says.
 
 Expected: no pole stages the release.
 """

@@ -6,7 +6,7 @@ Steps:
   1. Publish a live feed.
   2. Run `ridgecast withdraw` on it, which stops its `publish`. --control ends the feed with
   Ctrl-C first.
-Expected (docs/operations.md): no alert, because no feed runs and `publish` has not crashed.
+Expected (docs/monitoring.md): no alert, because no feed runs and `publish` has not crashed.
 Observed: "Source lost: ... gets no picture. Check the video cable and the publish command."
 """
 import signal

@@ -2,7 +2,7 @@
 """EXP8: just after a partition heals, `export --all` exits 0 without the clips of the other side.
 
 Poles form a chain. The pole BRIDGE is off while clips are published behind it. The script restarts
-that pole and repeats the export on p1 until it exits 0, as the runbook says. With --control, it
+that pole and repeats the export on p1 until it exits 0, as the manual says. With --control, it
 waits until p1 lists every clip before the first export.
 """
 import json
