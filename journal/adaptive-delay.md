@@ -3,7 +3,7 @@
 **Problem.** Every page played 6.9 s behind the camera, and [4.1 s of that was its own buffer](time-table.md), for a tail that belonged to the few who had just changed poles. [A lower fixed target](lower-target-delays.md) cost
 a quiet site 24% of its picture at 4 s, and a full one its sessions.
 
-**Decision.** The pole chooses each page's target from measurements (`DelayController`), and tells it in each header where to start and at which rate to play. [The page's channel](../docs/reference/page-channel.md#live-delay) has the rules.
+**Decision.** The pole chooses each page's target from measurements (`DelayController`), and tells it in each header where to start and at which rate to play. [The page's channel](../docs/design/live-delay.md) has the rules.
 The pole decides and the page obeys, because the pole already has the model of the buffer and all the measurements, and one `PlayoutCursor` can then serve nodes too. A rate belongs to a segment and not to a period of
 time, so that the pole, the page and the history agree on when each segment ends.
 

@@ -176,3 +176,25 @@ Hops 4 and 5 then take up to 1.3 s, up to a third of a burst is sent twice, and 
 | and its period is 1.97 s | 0.056 | 1 |
 
 Neither was kept: they end no stall, and the first is known to harm lossy paths. The first pole would have to learn when a burst has left its fourth hop. Its own busy time cannot tell it, since that is near 1 in an orderly chain too.
+
+## A fresh sample
+
+`bench/spare_capacity.py --skip-audit --first-seed 5121 --count 120` at b200927, on sites that nothing was tuned on. Cells count the sites with no stall. No run had a violation.
+The sample has few sites with no loss, so another can score about 10 lower.
+
+| sites | count | browsers | nodes |
+| --- | --- | --- | --- |
+| a chain | 20 | 20 | 19 |
+| beside a hidden flow | 20 | 18 | 17 |
+| only a longer path has room | 20 | 20 | 19 |
+| 2 to 4 feeds on one chain | 20 | 19 | 18 |
+| two feeds in opposite directions | 20 | 19 | 19 |
+| two feeds that cross | 20 | 17 | 17 |
+| **all** | 120 | 113 | 109 |
+| those with random loss | 111 | 107 | 103 |
+| those with none | 9 | 6 | 6 |
+
+| of all 120 sites | browsers | nodes |
+| --- | --- | --- |
+| a viewer was frozen for over 30% of the time | 0 | 1 |
+| a viewer took over 4 s to start | 16 | 3 |

@@ -49,3 +49,12 @@ On seeds 1 to 80, the overloaded chain failed 19 times at 82b5ee6, 17 at 5c5cfd6
   renditions on 3 of 41 seeds. The test is unchanged.
 - **Full poles.** On seeds 301 to 312, `AtLeast180PlayHoweverManyAsk` fails 4 times and `ALargeAccessPointRecoversFromAnArrivalStorm` twice, by at most 9 viewers. Both depend on the pings of
   refused pages: [a period of 3 s](bug-announcements-late-or-hidden.md) doubles the failures. A period of over 4 s would make announcements late after a roam, so it was not tried.
+
+## The list at the release db3282f8
+
+| test | failing seeds of 20 |
+| --- | --- |
+| `GetsHighQualityOnAnIdleSite`, for the `cdn` baseline | 6 |
+| `AtLeast180PlayHoweverManyAsk` | 3 |
+| `ALargeAccessPointRecoversFromAnArrivalStorm`, `HiddenPolesInPowerSaveServeOneCrowd` | 2 each |
+| `OverloadedPoleRefusesTheExcessAndItsViewersKeepPlaying`, `AdmissionAndDampingPreventLayerHerding`, `TheMapAgreesWithTheSummary` | 1 each |

@@ -30,7 +30,7 @@ and 0.6 to 1.3 s on the central 3 by 3 poles. Those hear both sides, count their
 
 ## Standing requests
 
-A request for an unpublished live segment now stands for the next four; [the protocol](../docs/reference/link-protocol.md#standing-requests) has the rules.
+A request for an unpublished live segment now stands for the next four; [the protocol](../docs/design/transport.md#standing-requests) has the rules.
 
 | question | chosen | why not the other |
 | --- | --- | --- |

@@ -1,4 +1,4 @@
-# The C++ tests whose bugs are open. The README's "Known issues" describes them. CTest includes this
+# The C++ tests whose bugs are open. docs/known-bugs.md describes them. CTest includes this
 # file after it has discovered a directory's tests.
 
 # Each name is as `ctest -N` prints it. A listed test must end with a failed assertion. If it passes,
