@@ -3,7 +3,7 @@
 #include "custody/custody_context.hpp"
 #include "custody/segment_set_table.hpp"
 
-// The datagrams of DatagramPort::distant_copy. docs/design/custody.md gives their encoding.
+// The datagrams of DatagramPort::distant_copy, encoded as in docs/reference/link-protocol.md.
 namespace ridgecast::custody {
 
 using SegmentSets = std::map<StreamId, SegmentSet>;

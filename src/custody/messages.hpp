@@ -2,7 +2,7 @@
 
 #include "custody/custody_context.hpp"
 
-// The custody datagrams. docs/design/custody.md gives their encoding.
+// The custody datagrams. docs/reference/link-protocol.md gives their encoding.
 namespace ridgecast::custody {
 
 using Milliseconds = std::chrono::duration<std::uint16_t, std::milli>;

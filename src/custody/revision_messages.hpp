@@ -2,7 +2,7 @@
 
 #include "content/stream.hpp"
 
-// docs/design/custody.md gives the encoding of these messages.
+// docs/reference/link-protocol.md gives the encoding of these messages.
 namespace ridgecast::custody {
 
 /// Asks a pole to confirm a revision of a stream's record, or gives that confirmation.

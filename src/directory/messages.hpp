@@ -5,7 +5,7 @@
 #include "directory/directory.hpp"
 #include "directory/record_ages.hpp"
 
-// The directory's one-hop messages. docs/design/directory.md gives their encoding.
+// The directory's one-hop messages. docs/reference/link-protocol.md gives their encoding.
 namespace ridgecast::directory {
 
 /// The largest record and certificate together.

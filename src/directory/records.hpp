@@ -7,7 +7,7 @@
 #include "directory/fingerprint_set.hpp"
 #include "directory/show_document.hpp"
 
-// The directory's signed records, each an NDN Data packet. docs/design/directory.md gives their
+// The directory's signed records, each an NDN Data packet. docs/reference/records.md gives their
 // encoding.
 namespace ridgecast {
 

@@ -4,7 +4,7 @@
 #include "base/time.hpp"
 #include "ndn/name.hpp"
 
-// The directory's replaceable documents. docs/design/directory.md gives their rules and encoding.
+// The directory's replaceable documents. docs/reference/records.md gives their rules and encoding.
 namespace ridgecast {
 
 enum class ShowKind : std::uint8_t {

@@ -38,7 +38,7 @@ class ReplayWindow {
   std::bitset<kSize> seen_;
 };
 
-/// The first byte of a credential. docs/design/authentication.md gives the formats.
+/// The first byte of a credential. docs/reference/link-protocol.md gives the formats.
 enum class CredentialKind : std::uint8_t {
   absent,
   tag,          ///< A unicast from a pole or publisher.

@@ -5,7 +5,7 @@
 #include "content/stream.hpp"
 
 /// The messages by which holders list their copies and poles read them; see
-/// docs/design/nearby-copies.md.
+/// docs/reference/link-protocol.md.
 namespace ridgecast::sharing {
 
 /// So that a message fits one frame.

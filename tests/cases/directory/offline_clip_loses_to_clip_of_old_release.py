@@ -1,5 +1,5 @@
 #!/usr/bin/python3 -B
-"""docs/design/custody.md: a later offline clip loses to an offline clip of 1cce79a.
+"""docs/reference/records.md: a later offline clip loses to an offline clip of 1cce79a.
 
 Trigger: under PREVIOUS_CHECKOUT the camera publishes with no pole in range, and hands
 over. After the upgrade a crew node, which was off, publishes the name with no pole in range.
