@@ -62,6 +62,7 @@ def test_the_daemon_and_the_simulator_use_the_planned_rates(site: Site) -> None:
         "access": dict(
             channels=6,
             channels_2ghz=0,
+            etsi_minimums=True,
             unicast_mbps=72,
             broadcast_mbps=6,
             interference_range_m=608,
