@@ -31,3 +31,12 @@ With the fix disabled, `APoleThatHearsOnlySummariesFor20SecondsWaitsForItsNeighb
 The first guess was that extensions of under 0.5 s, which are not announced at once, lapse along the chain. Adding them up changed nothing: 4 of 600 seeds. A trace of the waits showed the cause.
 The records had reached a pole that was not yet ready, and its neighbour's pull failed for 3 s. That neighbour had reconciled with it before, so its unknown hash extended nothing, and the whole chain became ready.
 A pole that has pulled missed records now extends the wait while an unready neighbour has fewer: 0 of 400 seeds. One seed of those has a pole with no records at all that becomes ready after 1.2 s, which serves nothing stale.
+
+**Two gaps in that fix.** A review found both by reading, and `ReadinessTest` reproduced each on its first run.
+
+| gap | effect | fix |
+| --- | --- | --- |
+| Only a pull set the expected number of records. A pole passes what it has pulled on by a push | The pole after the pushed one became ready without the records, 5 s after its start | A push of missed records sets it too. It extends no wait by itself |
+| A clearance replaces its announcement, as a document replaces its predecessor, so the number stays the same | A restarted pole showed a cleared safety announcement | A neighbour also lacks records if its hash is one that this pole had before they arrived |
+
+That hash is taken at each neighbour's summary, which computes it anyway. Taking it before each push would hash all records again for every push.

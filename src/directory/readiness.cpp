@@ -67,24 +67,36 @@ Duration Readiness::get_remaining_wait() const {
 void Readiness::on_records_pulled(const Bundle& records) {
   if (is_ready()) return;
   catch_up_->last_pull_at = context_.environment.now();
+  if (try_record_missed_records(records)) extend_catch_up(kListeningPeriod, kMaxRelayedWait);
+}
+
+void Readiness::on_records_pushed(const Bundle& records) {
+  if (!is_ready()) try_record_missed_records(records);
+}
+
+bool Readiness::try_record_missed_records(const Bundle& records) {
   // Records that were published since the start say nothing about those that were missed.
-  const Duration min_age = catch_up_->last_pull_at - catch_up_->started_at - kStartSkewAllowance;
-  if (std::ranges::any_of(records, [&](const auto& record) { return record.age >= min_age; })) {
-    catch_up_->min_record_count = context_.get_fingerprints().list_range({}).size();
-    extend_catch_up(kListeningPeriod, kMaxRelayedWait);
-  }
+  const Duration min_age = context_.environment.now() - catch_up_->started_at - kStartSkewAllowance;
+  if (std::ranges::none_of(records, [&](const auto& record) { return record.age >= min_age; }))
+    return false;
+  catch_up_->min_record_count = context_.get_fingerprints().list_range({}).size();
+  if (const auto hash = std::exchange(catch_up_->compared_hash, std::nullopt))
+    catch_up_->stale_hashes.insert(*hash);
+  return true;
 }
 
 void Readiness::on_summary(Neighbor sender, const Summary& summary, bool is_hash_known) {
   if (is_ready()) return;
   const bool is_pole = context_.is_pole(sender);
   if (!is_pole && context_.neighbors.get_neighbor_role(sender)) return;
+  catch_up_->compared_hash = context_.get_fingerprints().get_root_hash();
   if (summary.is_ready) {
     catch_up_->unready_neighbors.erase(sender);
   } else if (is_pole) {
     catch_up_->unready_neighbors.insert(sender);
     // Under loss, that neighbour's pull can take longer than the wait that it has adopted.
-    if (summary.record_count < catch_up_->min_record_count)
+    if (summary.record_count < catch_up_->min_record_count ||
+        catch_up_->stale_hashes.contains(summary.root_hash))
       extend_catch_up(kListeningPeriod, kMaxRelayedWait);
   }
   if (summary.is_ready || (!is_hash_known && !catch_up_->reconciled_neighbors.contains(sender))) {

@@ -38,6 +38,7 @@ class Readiness {
   Duration get_remaining_wait() const;
 
   void on_records_pulled(const Bundle& records);
+  void on_records_pushed(const Bundle& records);
   /// `sender` may be unauthenticated, so that a slow handshake does not look like isolation.
   void on_summary(Neighbor sender, const Summary& summary, bool is_hash_known);
   void on_reconciliation_done(const Reconciliation::Outcome& outcome);
@@ -52,8 +53,13 @@ class Readiness {
     unsigned tick_count = 0;
     /// Missed records may be on their way until then, to this node or to one that it can reach.
     TimePoint extended_until = TimePoint::min();
-    /// The number of records after the last pull of missed ones. A pole with fewer lacks some.
+    /// The number of records after the last arrival of missed ones. A pole with fewer lacks some.
     std::size_t min_record_count = 0;
+    /// This replica's root hash at the last summary from a neighbour.
+    std::optional<std::uint64_t> compared_hash;
+    /// The values of `compared_hash` before missed records arrived. A record that replaces another,
+    /// such as a clearance, leaves the number of records unchanged.
+    std::set<std::uint64_t> stale_hashes;
     std::set<Neighbor> reconciled_neighbors;
     std::set<Neighbor> unready_neighbors;
     std::set<StreamId> confirmed_streams;
@@ -62,6 +68,8 @@ class Readiness {
   /// Returns true if this node has reached enough others, without getting a record from them.
   bool is_site_empty() const;
   void start_catch_up();
+  /// Returns false if all of `records` are younger than the catch-up.
+  bool try_record_missed_records(const Bundle& records);
   /// Makes a catch-up last for `wait` more, but at most `max_duration` in all.
   void extend_catch_up(Duration wait, Duration max_duration);
   void advance_catch_up(std::vector<Neighbor> poles);

@@ -151,6 +151,7 @@ void Replica::on_push(Neighbor sender, const RecordPush& push) {
   const Bundle new_records = context_.add_records(sender, push.records);
   if (new_records.empty()) return;
   remember_records(new_records);
+  readiness_.on_records_pushed(new_records);
   pusher_.push_records(new_records, sender);
   if (summary_reset_limit_.try_consume(context_.environment.now())) reset_summary_interval();
 }

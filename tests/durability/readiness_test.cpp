@@ -1,3 +1,4 @@
+#include "directory/records.hpp"
 #include "durability/site_fixture.hpp"
 
 namespace ridgecast::test {
@@ -23,7 +24,7 @@ class ReadinessTest : public SiteFixture {
         sign_stream({.name = name, .version = 1, .layer_kbps = {1}, .segment_count = 1}, crew)
             .value();
     EXPECT_TRUE(get_directory(index).publish_record(clip->packet, crew.certificate->packet));
-    return newest_clip = clip->id;
+    return clip->id;
   }
 
   /// Stops the poles from `first` on, and starts them together once pole 1 has new records.
@@ -32,14 +33,21 @@ class ReadinessTest : public SiteFixture {
     for (std::size_t pole = first; pole <= pole_count; ++pole) stop_node(pole);
     std::vector<StreamId> clips;
     while (clips.size() < record_count) clips.push_back(publish_clip_record(1));
+    has_missed_records = [clips](const Directory& directory) {
+      return std::ranges::all_of(clips, std::bind_front(&Directory::is_stream_known, &directory));
+    };
+    expect_stopped_poles_to_catch_up(first, timeout);
+  }
+
+  /// Starts the poles from `first` on in 10 s. None may become ready before has_missed_records().
+  void expect_stopped_poles_to_catch_up(std::size_t first, Duration timeout) {
     run_for(10s);
     for (std::size_t pole = first; pole <= pole_count; ++pole) restart_node(pole);
     for (const TimePoint start = scheduler.now(); scheduler.now() < start + timeout;
          run_for(100ms)) {
       for (std::size_t pole = first; pole <= pole_count; ++pole) {
         const Directory& directory = get_directory(pole);
-        const auto is_known = std::bind_front(&Directory::is_stream_known, &directory);
-        ASSERT_TRUE(!directory.is_ready() || std::ranges::all_of(clips, is_known))
+        ASSERT_TRUE(!directory.is_ready() || has_missed_records(directory))
             << "pole " << pole << ", " << to_seconds(scheduler.now() - start)
             << " s after its start";
       }
@@ -48,9 +56,24 @@ class ReadinessTest : public SiteFixture {
     run_for(30s);
   }
 
+  /// The poles from 2 on restart 10 s from now, and first agree with each other. Pole 2 then loses
+  /// pole 1 just after it has pulled the missed records, and for longer than 3 s neither a push
+  /// nor a pull of them reaches the last pole.
+  void delay_records_for_last_pole() {
+    frame_filter = [this, start = scheduler.now() + 10s, has_pulled = false](
+                       std::size_t sender, std::size_t receiver, Bytes& wire) mutable {
+      if (scheduler.now() <= start || scheduler.now() >= start + 7s) return true;
+      has_pulled = has_pulled || has_missed_records(get_directory(2));
+      if (sender == 1) return scheduler.now() >= start + 1500ms && !has_pulled;
+      return !has_pulled || receiver != pole_count ||
+             (!has_message(wire, MessageType::directory_records) &&
+              !has_message(wire, MessageType::directory_push));
+    };
+  }
+
   Identity crew = create_publisher();
   std::size_t clip_count = 0;
-  StreamId newest_clip{};
+  std::function<bool(const Directory&)> has_missed_records;
 };
 
 TEST_F(ReadinessTest, AChainThatRestartsWaitsForTheRecordsOfItsFirstPole) {
@@ -94,19 +117,29 @@ TEST_F(ReadinessTest, APoleThatHearsOnlySummariesFor20SecondsWaitsForItsNeighbor
 TEST_F(ReadinessTest, APoleWithMissedRecordsKeepsItsNeighborWaitingForThem) {
   build_chain(3, 0);
   expect_restart_to_catch_up(2, 1, 10s);
-  // Poles 2 and 3 restart 10 s from now, and first agree with each other. Pole 2 then loses pole 1
-  // just after it has pulled the new record, and pole 3's pull of it fails for longer than 3 s.
-  const TimePoint start = scheduler.now() + 10s;
-  bool has_pulled = false;
-  frame_filter = [&](std::size_t sender, std::size_t, Bytes& wire) {
-    if (scheduler.now() <= start || scheduler.now() >= start + 7s) return true;
-    has_pulled = has_pulled || get_directory(2).is_stream_known(newest_clip);
-    if (sender == 1) return scheduler.now() >= start + 1500ms && !has_pulled;
-    return !has_pulled || (!has_message(wire, MessageType::directory_records) &&
-                           !has_message(wire, MessageType::directory_push));
-  };
+  delay_records_for_last_pole();
   expect_restart_to_catch_up(2, 1, 15s);
-  frame_filter = {};
+}
+
+TEST_F(ReadinessTest, APoleThatGotMissedRecordsByAPushKeepsItsNeighborWaitingForThem) {
+  build_chain(4, 0);
+  expect_restart_to_catch_up(2, 1, 10s);
+  delay_records_for_last_pole();
+  expect_restart_to_catch_up(2, 1, 15s);
+}
+
+TEST_F(ReadinessTest, APoleKeepsItsNeighborWaitingForAClearanceThatReplacesARecord) {
+  build_chain(3, 0);
+  const Announcement announcement{AnnouncementId{1}, SiteTime(1), "Leave the field", {}};
+  publish_record(1, sign_announcement(announcement, site));
+  run_for(10s);
+  for (std::size_t pole = 2; pole <= pole_count; ++pole) stop_node(pole);
+  publish_record(1, sign_clearance({announcement.id}, site));
+  has_missed_records = [](const Directory& directory) {
+    return directory.list_announcements().empty();
+  };
+  delay_records_for_last_pole();
+  expect_stopped_poles_to_catch_up(2, 15s);
 }
 
 TEST_F(ReadinessTest, ARingStopsWaitingWhenTheReadyPoleIsGone) {
