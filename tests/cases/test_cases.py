@@ -12,7 +12,12 @@ import pytest
 
 CASE_DIRECTORY = Path(__file__).parent
 CHECKOUT = CASE_DIRECTORY.parents[1]
-TOOL_NAMES = ("record_history.py", "record_core_history.py", "check_history.py")
+TOOL_NAMES = (
+    "record_history.py",
+    "record_core_history.py",
+    "record_radio_history.py",
+    "check_history.py",
+)
 OPEN_BUGS = tomllib.loads((CASE_DIRECTORY / "open_bugs.toml").read_text())
 FAULT_STATUS = 1
 SCRIPT_TIMEOUT_S = 900

@@ -123,6 +123,9 @@ class Site(contextlib.AbstractContextManager):
             {"link": "access"} if has_phone else {}
         )
 
+    def list_tunnel_links(self):
+        return self.links
+
     def format_tunnels(self, node):
         return "".join(
             format_table(
@@ -131,7 +134,7 @@ class Site(contextlib.AbstractContextManager):
                 listen=f"{self.get_address(node)}:{TUNNEL_PORT}",
                 remote=f"{self.get_address(link[link[0] == node])}:{TUNNEL_PORT}",
             )
-            for link in self.links
+            for link in self.list_tunnel_links()
             if node in link
         )
 

@@ -137,7 +137,7 @@ class WebSocketClient(contextlib.AbstractContextManager):
             body, self.fragments = self.fragments, b""
             if self.opcode == OPCODE_BINARY:
                 return body
-            if (message := json.loads(body))["type"] != "receipt":
+            if (message := json.loads(body)).get("type") != "receipt":
                 return message
             self.send_frame(OPCODE_TEXT, body)
 
@@ -166,14 +166,17 @@ class ChannelClient(WebSocketClient):
 
 
 class PlaybackBuffer:
-    """Models the buffer of a page that plays each segment for 2 s."""
+    """Models the buffer of a page that plays each segment for 2 s, and each quarter for 0.5 s."""
 
     def __init__(self, next_segment=-1):
         self.next_segment, self.end_time, self.has_started = next_segment, time.monotonic(), False
+        self.next_quarter = 0
 
     def add_segment(self, message):
-        self.end_time = max(0 if message["is_jump"] else self.end_time, time.monotonic()) + 2
-        self.next_segment, self.has_started = message["number"] + 1, True
+        first_quarter, end_quarter = message.get("quarters", (0, 4))
+        start_time = max(0 if message["is_jump"] else self.end_time, time.monotonic())
+        self.end_time, self.has_started = start_time + (end_quarter - first_quarter) / 2, True
+        self.next_segment, self.next_quarter = divmod(4 * message["number"] + end_quarter, 4)
 
     def get_status(self):
         """Returns the fields of the page's status message."""
@@ -184,4 +187,4 @@ class PlaybackBuffer:
             segment=self.next_segment,
             buffer_ms=max(buffer_ms, 0),
             waited_ms=max(-buffer_ms, 0),
-        )
+        ) | ({"quarter": self.next_quarter} if self.next_quarter else {})

@@ -45,9 +45,9 @@ def write_battery_level(node, percentage):
 
 
 class CoreWorkload(record_history.Workload):
-    def __init__(self, cluster, options):
+    def __init__(self, cluster, options, disk_size_mb=256):
         super().__init__(cluster, options)
-        self.disks = {node: LoopDisk(node) for node in self.replicas}
+        self.disks = {node: LoopDisk(node, disk_size_mb) for node in self.replicas}
         self.replicas = [
             node for node in self.replicas if node not in (EXPIRING_NODE, REVOKED_NODE)
         ]
@@ -111,7 +111,7 @@ class CoreWorkload(record_history.Workload):
         with self.lock:
             if variant == "site_power_loss":
                 nodes, duration_s = [node for node in self.disks if node not in self.busy_nodes], 2
-            if self.busy_nodes & set(nodes):
+            if self.busy_nodes & set(nodes) or not self.may_restart(nodes):
                 return
             self.busy_nodes |= set(nodes)
         start_time, node = self.get_time(), nodes[0]
@@ -245,9 +245,8 @@ class CoreChecker(check_history.Checker):
 
 
 def main():
-    check_history.Checker = CoreChecker
     if sys.argv[1:2] == ["--check"]:
-        return check_history.report_violations(sys.argv[2], 8)
+        return check_history.report_violations(sys.argv[2], 8, CoreChecker)
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawTextHelpFormatter
     )
@@ -292,7 +291,9 @@ def main():
         cluster.stop_nodes(*cluster.poles)
         for disk in workload.disks.values():
             disk.unmount_image()
-    status = check_history.report_violations(os.path.join(options.output, "history.jsonl"))
+    status = check_history.report_violations(
+        os.path.join(options.output, "history.jsonl"), checker_class=CoreChecker
+    )
     return 2 if workload.harness_error_count else status
 
 
