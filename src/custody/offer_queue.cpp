@@ -48,6 +48,13 @@ void OfferQueue::add_window_keys(StreamId stream, std::size_t max_count,
   }
 }
 
+std::set<SegmentKey> OfferQueue::list_oldest_keys(StreamId stream, std::size_t count) const {
+  std::set<SegmentKey> keys;
+  auto position = positions_.lower_bound({stream, 1, 0});
+  while (keys.size() < count) keys.insert({stream, ~std::get<2>(*--position)});
+  return keys;
+}
+
 bool OfferQueue::has_backlog(StreamId stream, std::size_t count) const {
   const auto end = positions_.lower_bound({stream, 1, 0});
   return std::ranges::next(positions_.lower_bound({stream, 0, 0}), count, end) != end;

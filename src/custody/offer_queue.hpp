@@ -28,6 +28,9 @@ class OfferQueue {
   StreamId get_next_stream(StreamId stream) const;
   /// Adds the first `max_count` keys of `stream` to `window`.
   void add_window_keys(StreamId stream, std::size_t max_count, std::set<SegmentKey>& window) const;
+  /// Returns the `count` oldest keys of `stream` among those that have never been deferred.
+  /// has_backlog(stream, count) must be true.
+  std::set<SegmentKey> list_oldest_keys(StreamId stream, std::size_t count) const;
   /// Returns true if more than `count` keys of `stream` have never been deferred.
   bool has_backlog(StreamId stream, std::size_t count) const;
 

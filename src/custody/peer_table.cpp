@@ -169,20 +169,28 @@ bool PeerTable::is_available(NodeId pole, bool is_essential) const {
   return !is_silent(pole) && !is_skipped && now >= refused_at + kRefusalBackoff;
 }
 
-std::optional<NodeId> PeerTable::select_pole(Obligation& obligation, bool is_essential) {
+std::optional<NodeId> PeerTable::select_pole(Obligation& obligation, bool is_essential,
+                                             bool prefers_second_pole) {
   if (std::exchange(ranked_at_, context_.environment.now()) != context_.environment.now()) {
     rank_poles();
   }
+  std::optional<NodeId> nearest_pole;
+  std::uint64_t max_cost = UINT64_MAX;
   std::optional<NodeId> retried_pole;
   TimePoint oldest_refusal = context_.environment.now() - kRefusalBackoff;
   for (const auto& [cost, pole] : ranking_) {
+    if (cost > max_cost) break;
     if (is_available(pole, is_essential)) {
-      if (!obligation.find_copy(pole)) return pole;
+      if (obligation.find_copy(pole)) continue;
+      if (nearest_pole || !prefers_second_pole) return pole;
+      nearest_pole = pole;
+      max_cost = std::uint64_t{cost} * 7 / 4;
     } else if (!is_silent(pole) && get_peer(pole).refused_at <= oldest_refusal) {
       retried_pole = pole;
       oldest_refusal = get_peer(pole).refused_at;
     }
   }
+  if (nearest_pole) return nearest_pole;
   if (retried_pole) get_or_add_peer(*retried_pole).is_retried = true;
   return retried_pole;
 }

@@ -62,8 +62,10 @@ class PeerTable {
   /// Offer::Item.
   bool is_available(NodeId pole, bool is_essential) const;
   /// Returns the nearest available pole that is not among the copies of `obligation`. If there is
-  /// none, it makes the pole with the oldest refusal available and returns that.
-  std::optional<NodeId> select_pole(Obligation& obligation, bool is_essential);
+  /// none, it makes the pole with the oldest refusal available and returns that. With
+  /// `prefers_second_pole`, it returns the second nearest, unless that costs nearly twice as much.
+  std::optional<NodeId> select_pole(Obligation& obligation, bool is_essential,
+                                    bool prefers_second_pole);
   /// Returns the poles that hold copies and have sent no receipt recently.
   std::vector<NodeId> list_due_holders() const;
 

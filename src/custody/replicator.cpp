@@ -319,10 +319,16 @@ void Replicator::rotate_streams(const OfferQueue& keys, StreamId& last_stream,
 }
 
 void Replicator::collect_due_items(StreamId stream, ItemsByPole& items) {
-  std::set<SegmentKey> window;
+  // A card reads twice as fast as the store can write to it, so two poles share a long stream's
+  // repair. They take it from opposite ends, so that each gets one range to advertise.
+  std::set<SegmentKey> oldest_keys;
+  if (is_custodian_ && unsettled_keys_.has_backlog(stream, kCustodianWindowSize))
+    oldest_keys = unsettled_keys_.list_oldest_keys(stream, kCustodianWindowSize / 2);
+  std::set<SegmentKey> window = oldest_keys;
   unsettled_base_keys_.add_window_keys(stream, kPublisherWindowSize, window);
   unsettled_keys_.add_window_keys(
-      stream, is_custodian_ ? kCustodianWindowSize : kPublisherWindowSize, window);
+      stream, is_custodian_ ? kCustodianWindowSize - oldest_keys.size() : kPublisherWindowSize,
+      window);
   for (const SegmentKey key : window) {
     Obligation* obligation = ledger_.find_obligation(key);
     if (!obligation || is_settled(*obligation)) {
@@ -335,15 +341,17 @@ void Replicator::collect_due_items(StreamId stream, ItemsByPole& items) {
     // Poles fetch nothing from a publisher beyond the end of a feed, but they say what they hold.
     const unsigned layer_count =
         (*record)->can_have_segment(key.segment) ? count_available_layers(key, *obligation) : 0;
-    if (!collect_due_copies(key, *obligation, layer_count, is_handover(**record), items))
+    const std::span<const Copy> assigned =
+        assign_poles(*obligation, /*prefers_second_pole=*/oldest_keys.contains(key));
+    if (!collect_due_copies(key, *obligation, assigned, layer_count, is_handover(**record), items))
       defer_key(key);
   }
 }
 
-bool Replicator::collect_due_copies(SegmentKey key, Obligation& obligation, unsigned layer_count,
+bool Replicator::collect_due_copies(SegmentKey key, const Obligation& obligation,
+                                    std::span<const Copy> assigned, unsigned layer_count,
                                     bool is_handover, ItemsByPole& items) {
   const TimePoint now = context_.environment.now();
-  const std::span<const Copy> assigned = assign_poles(obligation);
   // With no pole in reach, no other segment could progress either.
   bool can_progress = assigned.empty();
   for (const Copy& copy : assigned) {
@@ -394,7 +402,7 @@ void Replicator::record_earlier_holders(Obligation& obligation) const {
   }
 }
 
-std::span<const Copy> Replicator::assign_poles(Obligation& obligation) {
+std::span<const Copy> Replicator::assign_poles(Obligation& obligation, bool prefers_second_pole) {
   auto& copies = obligation.copies;
   while (true) {
     // The rank of a copy depends on the others, so it is computed before they move.
@@ -420,7 +428,8 @@ std::span<const Copy> Replicator::assign_poles(Obligation& obligation) {
       if (is_enough(obligation, usable.first(count), [](const Copy&) { return true; }))
         return usable.first(count);
     }
-    const auto pole = peers_.select_pole(obligation, is_copy_essential(obligation));
+    const auto pole =
+        peers_.select_pole(obligation, is_copy_essential(obligation), prefers_second_pole);
     if (!pole) return usable;
     if (obligation.find_copy(*pole)) continue;
     record_earlier_holders(obligation);

@@ -103,14 +103,16 @@ class Replicator {
   void rotate_streams(const OfferQueue& keys, StreamId& last_stream,
                       std::size_t max_outstanding_count, ItemsByPole& items);
   void collect_due_items(StreamId stream, ItemsByPole& items);
-  /// Returns false if the assigned poles already have the `layer_count` layers on offer.
-  bool collect_due_copies(SegmentKey key, Obligation& obligation, unsigned layer_count,
-                          bool is_handover, ItemsByPole& items);
+  /// Returns false if the `assigned` poles already have the `layer_count` layers on offer.
+  bool collect_due_copies(SegmentKey key, const Obligation& obligation,
+                          std::span<const Copy> assigned, unsigned layer_count, bool is_handover,
+                          ItemsByPole& items);
   std::vector<NodeId> list_other_poles(const Obligation& obligation, NodeId receiver) const;
   /// Notes the present holders, before one is replaced.
   void record_earlier_holders(Obligation& obligation) const;
   /// Returns the copies that would settle `obligation`, after adding poles for unavailable ones.
-  std::span<const Copy> assign_poles(Obligation& obligation);
+  /// See PeerTable::select_pole() for `prefers_second_pole`.
+  std::span<const Copy> assign_poles(Obligation& obligation, bool prefers_second_pole = false);
   /// Adds the segments that the feeds that go to `pole` will publish during `period`.
   void add_upcoming_items(NodeId pole, Duration period, std::vector<Offer::Item>& items);
   Duration get_min_offer_interval(std::span<const Offer::Item> items) const;

@@ -64,6 +64,37 @@ TEST_F(RepairTest, LastCustodianCopiesEverythingToTheOnlyOtherPole) {
   }
 }
 
+TEST_F(RepairTest, TwoPolesTakeALongStreamFromOppositeEnds) {
+  constexpr SegmentNumber kSegmentCount = 600;
+  build_site(6, 0);
+  connect_all_poles();
+  // While they have routes, the publisher may name them as custodians.
+  for (const std::size_t pole : {4, 5, 6}) stop_node(pole);
+  run_for(60s);
+  place_clip(kSegmentCount);
+  stop_node(custodians[0]);
+  const auto count_new_copies = [&] {
+    return count_stored_segments(4, clip->id) + count_stored_segments(5, clip->id) +
+           count_stored_segments(6, clip->id);
+  };
+  ASSERT_TRUE(run_until([&] { return count_new_copies() >= kSegmentCount; }, 150s));
+  run_for(30s);
+  EXPECT_EQ(count_new_copies(), kSegmentCount);
+  std::vector<std::size_t> holders;
+  for (SegmentNumber segment = 0; segment < kSegmentCount; ++segment) {
+    for (const std::size_t pole : {4, 5, 6}) {
+      if (get_storage(pole).read_value(
+              make_storage_key("segment/1/", clip->id, segment, std::uint8_t{kMaxLayerCount})))
+        holders.push_back(pole);
+    }
+  }
+  ASSERT_EQ(holders.size(), kSegmentCount);
+  holders.erase(std::unique(holders.begin(), holders.end()), holders.end());
+  ASSERT_EQ(holders.size(), 2);
+  for (const std::size_t pole : holders)
+    EXPECT_GT(count_stored_segments(pole, clip->id), kSegmentCount / 3);
+}
+
 TEST_F(RepairTest, SearchPassesAnyNumberOfFullPolesOnSlowLinks) {
   constexpr std::size_t kPoleCount = 24;
   unicast_mbps = 20;
