@@ -216,10 +216,11 @@ bool SqliteDatabase::clear_next_free_pages() {
     if (!list.is_intact)
       throw CorruptDatabase(fmt::format("{}: the list of free pages is damaged", path_.string()));
     is_clearing_suspended_ = false;
+    // A release with `secure_delete = OFF` left the rows in the root when it ceased to be a leaf.
+    bool is_written = number == 0 && clear_unallocated_bytes(file, kTableRootPage);
     // Only the trunks' checksums matter.
     checksums_->set_enforced(false);
     BOOST_SCOPE_EXIT_ALL(this) { checksums_->set_enforced(true); };
-    bool is_written = false;
     for (; number < list.is_free.size() && visited_count < kMaxClearedPageCount; ++number) {
       if (!list.is_free[number] || checksums_->is_known_zero(number)) continue;
       ++visited_count;

@@ -190,4 +190,20 @@ bool repair_table(PageFile& file, std::uint32_t root_page, CheckDepth depth,
   return true;
 }
 
+bool clear_unallocated_bytes(PageFile& file, std::uint32_t number) {
+  constexpr std::size_t kContentOffsetPosition = 5;
+  Bytes bytes(PageFile::kPageSize);
+  if (!file.try_read_page(number, bytes) || file.has_wrong_checksum(number)) return false;
+  const std::optional<TablePage> page = parse_table_page(number, bytes);
+  if (!page || page->children.empty()) return false;
+  const std::span unallocated_bytes =
+      std::span(bytes)
+          .first(boost::endian::load_big_u16(&bytes[kContentOffsetPosition]))
+          .subspan(kInteriorHeaderSize + sizeof(std::uint16_t) * page->ids.size());
+  if (is_zero(unallocated_bytes)) return false;
+  std::ranges::fill(unallocated_bytes, 0);
+  file.write_page(number, std::move(bytes));
+  return true;
+}
+
 }  // namespace ridgecast

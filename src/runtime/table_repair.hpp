@@ -17,4 +17,8 @@ enum class CheckDepth { interior_pages, all_leaves, overflow_chains };
 bool repair_table(PageFile& file, std::uint32_t root_page, CheckDepth depth,
                   const std::function<std::set<std::int64_t>()>& list_used_ids);
 
+/// Zeroes the bytes between the cell pointers and the cells of `number`, if that is an intact
+/// interior page of a rowid table. Returns true if it has written the page.
+bool clear_unallocated_bytes(PageFile& file, std::uint32_t number);
+
 }  // namespace ridgecast

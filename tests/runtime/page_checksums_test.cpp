@@ -410,6 +410,24 @@ TEST_F(PageChecksumsTest, OverwriteOfFreeSpaceClearsEvictedValuesAlsoAcrossARest
   expect_values_survive_writes();
 }
 
+TEST_F(PageChecksumsTest, OverwriteOfFreeSpaceClearsRowsThatAnOldReleaseLeftInTheRoot) {
+  Bytes root = read_page(3);
+  const std::size_t first_offset = 12 + 2 * parse_table_page(3, root).value().ids.size();
+  const std::size_t end_offset = boost::endian::load_big_u16(&root[5]);
+  for (const std::size_t offset : {first_offset, end_offset - 4})
+    write_page_number(3, offset, UINT32_MAX);
+  std::filesystem::remove(path.string() + "-checksums");
+  {
+    SqliteDatabase database(path, SqliteDatabase::Role::writer);
+    database.run_transaction([&] { database.request_page_clearing(); });
+    EXPECT_TRUE(database.clear_next_free_pages());
+  }
+  std::ranges::fill(std::span(root).first(end_offset).subspan(first_offset), 0);
+  EXPECT_EQ(read_page(3), root);
+  open_storage();
+  expect_values_survive_writes();
+}
+
 TEST_F(PageChecksumsTest, OverwriteOfFreeSpaceSparesAPageThatADamagedFreeListNames) {
   open_storage();
   damage_free_list();
