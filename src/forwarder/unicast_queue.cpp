@@ -11,6 +11,10 @@
 namespace ridgecast {
 namespace {
 
+/// The hand-over of new clips gets this share of the channel under any load. On a fast link,
+/// that is three copies of about four segments a second.
+constexpr double kMinClipHandoverShare = 0.2;
+
 /// Returns the time by which base layers are ordered.
 TimePoint get_due_time(const UnicastDelivery& delivery) {
   // Deadlines and urgency change as a pole renews its request, which would interleave bursts.
@@ -32,6 +36,12 @@ bool is_channel_saturated(Face& face) {
   const double max_busy_ratio =
       channel.busy_ratio > kMaxWindowBusyRatio ? kMaxGapBusyRatio : kMaxBurstBusyRatio;
   return channel.recent_busy_ratio > max_busy_ratio && channel.compute_base_airtime() > 0;
+}
+
+/// A new clip's copies ignore pauses, which beside a crowd leave too little time for their bursts.
+/// A feed's obey them: all feeds together are a constant load that an overloaded site cannot carry.
+bool is_clip_handover(const UnicastDelivery& delivery) {
+  return delivery.terms.is_handover && delivery.get_entry().state.stream->kind == StreamKind::clip;
 }
 
 }  // namespace
@@ -134,6 +144,8 @@ void UnicastQueue::send_status(UnicastDelivery& delivery) {
 
 void UnicastQueue::apply_allocation(const FlowTable& flows) {
   handover_pacer_.set_share(flows.get_allocation().handover_share);
+  clip_handover_pacer_.set_share(
+      std::max(flows.get_allocation().handover_share, kMinClipHandoverShare));
   transfer_pacer_.set_share(flows.get_allocation().transfer_share);
   has_idle_airtime_ = flows.get_allocation().has_idle_airtime;
   for (const auto& [receiver, deliveries] : deliveries_by_receiver_) {
@@ -294,9 +306,10 @@ std::optional<UnicastQueue::Batch> UnicastQueue::plan_batch(UnicastDelivery& del
     face_.get_pause().record_channel(face_.get_channel(), now);
   if (layer > 0 && is_channel_saturated(face_))
     start = std::max(start, now + PauseController::kCheckInterval / 2);
-  if (layer > 0 || !is_playback) start = std::max(start, face_.get_pause().get_end());
+  if (is_playback ? layer > 0 : !is_clip_handover(delivery))
+    start = std::max(start, face_.get_pause().get_end());
   if (layer > 0 && !is_playback && !(terms.is_urgent && has_idle_airtime_))
-    start = std::max(start, get_pacer(terms).get_next_time());
+    start = std::max(start, get_pacer(delivery).get_next_time());
   if (const PendingEntry& entry = delivery.get_entry();
       layer == 0 && is_burst_source(delivery) && entry.segment_number > entry.state.burst.segment)
     start = std::max(start, entry.state.burst.next_at);
@@ -333,6 +346,11 @@ std::optional<UnicastQueue::Batch> UnicastQueue::plan_batch(UnicastDelivery& del
     if (!delivery.is_for_phone) batch.rank.second = get_due_time(delivery);
   }
   return batch;
+}
+
+AirtimePacer& UnicastQueue::get_pacer(const UnicastDelivery& delivery) {
+  if (is_clip_handover(delivery)) return clip_handover_pacer_;
+  return delivery.terms.is_handover ? handover_pacer_ : transfer_pacer_;
 }
 
 double UnicastQueue::find_highest_bid(const UnicastDelivery& delivery) const {
@@ -400,8 +418,7 @@ void UnicastQueue::send_batch(std::size_t max_frame_count) {
     face_.get_estimator().record_use(TransmitMode::unicast, FrameUse::allocated, frame_count);
   }
   if (priority == Priority::handover || priority == Priority::paced_transfer) {
-    get_pacer(delivery->terms)
-        .record_batch(frame_count * face_.get_channel().unicast.frame_seconds, now);
+    get_pacer(*delivery).record_batch(frame_count * face_.get_channel().unicast.frame_seconds, now);
   }
   table_.get_send_pacer().record_frames(frame_count, face_.get_properties().mtu, max_kbps_, now);
 }

@@ -75,9 +75,7 @@ class UnicastQueue final : public TrafficSource {
   /// Returns null unless `delivery` is part of a pole's flow.
   ListenerState* find_listener_state(const UnicastDelivery& delivery) const;
   std::optional<Batch> plan_batch(UnicastDelivery& delivery, unsigned layer);
-  AirtimePacer& get_pacer(const RequestTerms& terms) {
-    return terms.is_handover ? handover_pacer_ : transfer_pacer_;
-  }
+  AirtimePacer& get_pacer(const UnicastDelivery& delivery);
   TokenBucket& get_quota(LinkAddress phone) {
     return quotas_.get_bucket(static_cast<std::size_t>(phone));
   }
@@ -99,6 +97,7 @@ class UnicastQueue final : public TrafficSource {
   /// A token stands for one segment.
   TokenBucketTable quotas_;
   AirtimePacer handover_pacer_;
+  AirtimePacer clip_handover_pacer_;
   AirtimePacer transfer_pacer_;
   bool has_idle_airtime_ = false;
   std::uint64_t requested_frame_count_ = 0;

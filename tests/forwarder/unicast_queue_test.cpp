@@ -66,6 +66,34 @@ TEST_F(UnicastQueueTest, PauseHoldsEverythingButBaseLayersForPlayback) {
   EXPECT_EQ(symbols.size(), 2 * layout->get_packet_count(0) + layout->get_packet_count(1));
 }
 
+TEST_F(UnicastQueueTest, OnlyAClipsHandoverProceedsDuringConstantPauses) {
+  ChannelState channel = face.get_channel();
+  channel.neighbor_count = 1;
+  channel.pause_ratio = 1;
+  FlowTable flows{environment, streams, options, [&]() -> const ChannelState& { return channel; }};
+  flows.advance_interval();
+  queue.apply_allocation(flows);
+  face.get_pause().extend_pause(10s, scheduler.now());
+  const auto count_sent_symbols = [&](std::uint64_t receiver) {
+    symbols.clear();
+    add_delivery(
+        queue, receiver,
+        {.key = {stream->id, 0}, .transfer_layer_count = 4, .lifetime = 5s, .is_handover = true});
+    run_for(1s);
+    return count_symbols(3);
+  };
+  for (const std::uint64_t receiver : {1, 2, 3})
+    EXPECT_EQ(count_sent_symbols(receiver), layout->get_packet_count(3));
+  StreamDescription feed = SampleSite::describe_clip();
+  feed.kind = StreamKind::live;
+  feed.segment_count.reset();
+  ++feed.version;
+  stream = sign_stream(feed, site.publisher).value();
+  cache_segment(0);
+  count_sent_symbols(1);
+  EXPECT_EQ(symbols.size(), 0);
+}
+
 TEST_F(UnicastQueueTest, EnhancementLayersWaitForIdleTimeBetweenPoles) {
   link.set_contenders(0, {.max_count = 100});
   for (int tick = 0; tick < 20; ++tick) {
