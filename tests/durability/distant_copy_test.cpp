@@ -52,6 +52,27 @@ TEST_F(DistantCopyTest, OneCopyIsMadeAndNoRestartAddsAnother) {
   EXPECT_EQ(get_counter(holder, "custody.distant_copies"), kClipSegmentCount);
 }
 
+TEST_F(DistantCopyTest, PowerLossesInTheMiddleOfACopyLeaveOneWholeCopy) {
+  place_clip();
+  std::size_t holder = 0;
+  ASSERT_TRUE(run_until(
+      [&] {
+        for (std::size_t pole = kFirstDistantPole; pole <= kPoleCount; ++pole) {
+          if (get_counter(pole, "custody.distant_copies") > 0) holder = pole;
+        }
+        return holder != 0;
+      },
+      10min));
+  for (std::size_t pole = 1; pole <= kPoleCount; ++pole) stop_node(pole);
+  ASSERT_LT(count_stored_segments(holder, clip->id), kClipSegmentCount);
+  for (std::size_t pole = 1; pole <= kPoleCount; ++pole) restart_node(pole);
+  run_for(10min);
+  EXPECT_THAT(list_further_holders(), testing::Contains(testing::Ge(kFirstDistantPole)).Times(1));
+  for (std::size_t pole = 1; pole < kFirstDistantPole; ++pole) stop_node(pole);
+  run_for(30s);
+  expect_retrievable(kFirstDistantPole, clip);
+}
+
 TEST_F(DistantCopyTest, ClipOutlivesAllItsCustodiansAndGetsThreeAgain) {
   place_clip();
   wait_for_distant_copy();
