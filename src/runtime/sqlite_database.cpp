@@ -265,6 +265,9 @@ std::uint32_t SqliteDatabase::get_index_root_page() {
 }
 
 void SqliteDatabase::check_tables() {
+  // After a power loss during a checkpoint, only the log's copy of the header has the right count.
+  if (read_integer("PRAGMA page_count") < PageFile(connection_.get()).get_page_count())
+    throw CorruptDatabase(fmt::format("{}: the header is damaged", path_.string()));
   execute_script(
       "SELECT key, e.value, large_id, id, l.value FROM entries e, large_values l LIMIT 0");
   if (read_integer("SELECT rootpage FROM sqlite_schema WHERE name = 'large_values'") !=

@@ -74,7 +74,7 @@ class SqliteDatabase {
   /// Returns the number of transactions that the database has committed, modulo 2^32.
   std::uint32_t get_commit_count();
   std::uint32_t get_index_root_page();
-  /// Checks the schema.
+  /// Checks the page count and the schema.
   void check_tables();
   /// Returns true if the entries whose keys have none of `key_prefixes`, and the pages that lead to
   /// them and to their values, show no damage. See DeferredCheck::key_prefixes.

@@ -62,10 +62,8 @@ void SqliteDatabase::check_first_page(const std::filesystem::path& path) {
   const auto is_unchanged = [&](const auto& range) {
     return std::equal(&page[range.first], &page[range.second], &model[range.first]);
   };
-  if (!std::ranges::all_of(kConstantRanges, is_unchanged) ||
-      boost::endian::load_big_u32(&page[kPageCountOffset]) < file.get_page_count()) {
+  if (!std::ranges::all_of(kConstantRanges, is_unchanged))
     throw CorruptDatabase(fmt::format("{}: the header is damaged", path.string()));
-  }
 }
 
 bool SqliteDatabase::replace_first_page(const std::filesystem::path& path, const Header& header) {

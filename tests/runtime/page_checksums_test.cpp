@@ -515,6 +515,17 @@ TEST_F(PageChecksumsTest, DamagedFreeListSuspendsPageClearingUntilARequestOrARep
   EXPECT_FALSE(database.read_value("uncleared-pages/1"));
 }
 
+TEST_F(PageChecksumsTest, FileThatAnInterruptedCheckpointHasExtendedIsNotDamaged) {
+  SqliteDatabase database(path, SqliteDatabase::Role::writer);
+  database.run_transaction([&] {
+    for (unsigned index = 0; index < 2 * kFirstKeptValue; ++index)
+      database.write_value(make_key(kStoredValueCount + index), make_random_value(index));
+  });
+  std::filesystem::resize_file(path, std::filesystem::file_size(path) + PageFile::kPageSize);
+  EXPECT_NO_THROW(SqliteDatabase::check_first_page(path));
+  EXPECT_NO_THROW(SqliteDatabase(path).check_tables());
+}
+
 TEST_F(PageChecksumsTest, WritesOfAReleaseWithoutChecksumsCauseNoRepair) {
   {
     SqliteDatabase database(path);
