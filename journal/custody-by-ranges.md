@@ -59,7 +59,26 @@ A custodian offers 128 segments at a time, and its interval follows the size of 
 | real daemons, 400 segments of 795 kB, on a model of a card with 15 MB/s and 50 ms syncs | 2.3 MB/s, 3.1 syncs a segment | 5.1 MB/s, 0.46 syncs a segment |
 
 The aim was 7.5 MB/s. SQLite writes each byte twice, to its log and to the database, so this store's limit on that card is 7.4 MB/s, and the card was busy for 87% of the run.
-Going further needs video in files of its own, which an earlier release could not read after a rollback.
+The wrong conclusion was that going further needs video in files of its own, which an earlier release could not read after a rollback. But the source's card was busy for only 45% of the time.
+
+**Two poles share a repair.** A stream with more than 128 segments to repair goes to the nearest pole from its newest end, and to the second nearest from its oldest end. They meet where their speeds put them,
+and each holds one range, so advertisements stay exact. `bench/custody/repair_rate.py`, 800 segments of 795 kB, every pole on the model card, on three shared cores:
+
+| | MB/s | the new holders' cards are busy | the source's | 28.6 GB would take |
+| --- | --- | --- | --- | --- |
+| db3282f8, two runs | 5.6, 5.5 | 90% | 45% | 86 min |
+| two poles, one run | 11.2 | 94% each | 86% | 43 min |
+
+`repair-full-pole` (seed 2001, read by `bench/custody/copy_times.py`) has its last copy 5.8 min after the fault. The source's card is now the limit, so a third pole would gain at most 16%.
+
+| not chosen | why |
+| --- | --- |
+| larger transactions | Not built. They cannot pass 7.4 MB/s, and a hand-over's write would wait behind them |
+| SQLite's rollback journal, which writes a new page once | Not built. Its commits lock out the event loop's reads |
+| alternate clips between the poles too | An advertisement joins one publisher's consecutive clips into a range, so each pole would claim the other's. Short clips still go to one pole, at 5.6 MB/s |
+| a second pole of up to twice the cost | On a chain that admits a pole two hops away. The limit is 7/4 |
+
+A first measurement gave 6.9 MB/s. The benchmark had killed the pole before the custodians had confirmed their last 115 segments to each other, so those were repaired 45 s before the rest, and the gap was timed too.
 
 **At a peak.** `custody-backlog` for 300 s, with a custodian of the main stage killed at 170 s (seed 1): hand-over stayed at 1.0 and good sessions at 0.9997. Repair began after the loss timeout of 60 s,
 and in the remaining 70 s moved the top layer of 70 of the 145 sampled segments that the pole had held, about two segments a second of all 313.
@@ -122,6 +141,9 @@ It could have been a fourth entry in the ledgers. It would then count as one of 
 released copies, so that no release takes it into custody at its start.
 
 On an idle grid of 14 by 14 poles 50 m apart, three cameras' 195 segments all got one, 215 to 332 m from the nearest custodian, within 45 s of the first fetch. That took 117 ms of airtime for a segment, summed over the
-hops, against 51 ms for its first three copies. An hour after a long peak was not simulated. Fetches paused twice on that idle site, for a reason that was not traced.
+hops, against 51 ms for its first three copies. Fetches paused twice on that idle site, for a reason that was not traced.
+
+In `bench/custody/hour-after-peak.toml` (seed 2001), all 300 segments of a peak of 200 s had one fourth copy 1.9 min after it, and no fifth within the hour. The sampled ones stood 254 to 428 m from their farthest custodian,
+so no disc of 100 m radius holds all four, and each took 83 ms of airtime. A peak of hours was not simulated.
 
 `bench/custody/power_loss.py` dropped the unsynced writes of the new custodian and then of all poles during a repair, and of the distant pole and then of the custodians during a distant copy. Each of the four copies then served all 400 segments alone, intact.
