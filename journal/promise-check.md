@@ -480,3 +480,61 @@ The test itself uses nodes, and did fail when that commit was reverted. [failure
 With real daemons, a wiped and isolated pole answered `not_ready` for an acknowledged clip. Chromium showed "No signal", and played once the other poles returned. Two cases gave a false `not_found`,
 as `docs/design/directory.md` allows: a restart after a phone had offered another clip's record, because `offered_record_count_` is not stored, and a second wiped pole as the only neighbour.
 The count is now stored. After that fix and two to layer control, the same check of 8b8def7 on seed 9133 found no violation, and detected all 11 planted faults.
+
+## The check with overhearing, parts, thinning, distant copies and credentials
+
+A model that wrote none of the product made this check. It also wrote the new recorder, the changes to the checker and the fix of readiness below, and nobody else has reviewed them.
+
+### What the recorders did not exercise
+
+Both ran over point-to-point tunnels, with whole segments, no access radio and no tablet, and few custodians stayed up for the 5 minutes that precede a distant copy.
+They now record six counters. These are sums over all nodes:
+
+| counter | `record_history.py`, seed 4806 | `record_radio_history.py`, seed 4804 |
+| --- | --- | --- |
+| `forwarder.captured_frames` | 0 | 4,980,336 |
+| `forwarder.shared_symbols` | 0 | 155,032 |
+| `forwarder.parted_segments` | 0 | 3,181 |
+| `gateway.segment_slices` | 0 | 1,104 |
+| `gateway.segments_thinned` | 0 | 469 |
+| `custody.distant_copies` | 0 | 564 |
+
+### The new recorder
+
+`record_radio_history.py` runs 18 poles, seven publishers and two phones for 540 s, with the clients and faults of both earlier recorders. A run fails if one of those counters stays 0.
+
+| mechanism | how it is exercised | what the record must show |
+| --- | --- | --- |
+| overhearing | Each node has a TUN interface and a monitor interface. A relay process hands each unicast to the other nodes in range as a radiotap frame, so the daemon's own packet socket and filter run. A monitor loses 10% more, and gets 0.1% with an altered byte | The existing checks of digests, order and deadlines |
+| parts | Two feeds have `--parts 4` and `--parts 2`. Six pages ask for slices, and change poles, within a segment if they can | Each slice has the published pictures of its quarters, and their timestamp. One with no key picture directly follows what the decoder has, with no more layers, also after a change of pole |
+| thinning | Seven pages share two access radios of 1.2 Mbit/s | A thinned segment has exactly the even pictures of the published base layer, and only for a page that accepts it |
+| distant copies | The publishers stand at one end of six columns. The six nearest poles do not restart in the first 330 s | Each stored copy outside custody is served whole by its pole alone. None counts among the three copies |
+| credentials | Three desks and two safety officers use `/api/crew` at random poles. Two are revoked, and one expires | No request succeeds beyond its scope, or where its credential's end must be known. A revoked one's replays and announcements stop. A confirmed replay of acknowledged video is retrievable at the end |
+
+The medium models loss alone, so these runs say nothing about promise 5, and they fill under 100 pending entries. The pages are Python models, which check pictures but not sound.
+A slice of a segment that its camera never completed has no reference data: 3 of about 1,800 slices and thinned segments on seed 4803.
+
+The first version had one relay process and feeds of about 1 Mbit/s each. That process took a whole core, poles rated their links as lossy, and nearly all deliveries had one layer. Four processes and smaller feeds cured it.
+
+### Review of the changes for estimated lengths
+
+| change | verdict |
+| --- | --- |
+| 0cb75cdf records `is_length_estimated` | Right, but from then on nothing checked an estimate that was too short. After the faults, every length must now include all acknowledged segments |
+| 204df08a compares a playback's end with the signed length | As strict as the promise: the acknowledged count still bounds it from below. Two other checks still took the highest estimate. That exceeded the acknowledged count, so they silently skipped the feed's availability and its stalls. All three now use one function |
+| the count of three copies (older) | Softer than the promise once distant copies existed: it counted any stored copy. It now counts the custody ledger's |
+| b0e5b58b, readiness | Its test is sound, but the fix [had two gaps](bug-restarted-poles-serve-withdrawn-video.md), which gave wrong answers. Both are fixed |
+
+The checker now accepts `over_capacity` as an explicit refusal of an HLS segment, and as the reason for a page's stall in which it arrived. The earlier sites had no access radio, and so never gave it.
+
+### Results before the last changes
+
+| recorder | seed | commit | faults | operations | segments compared | violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| core | 4801 | db3282f8 | 19 | 6,130 | 4,559 | 0 |
+| radio | 4803 | db3282f8 | 61 | 17,701 | 13,466 | 0 |
+| radio | 4804 | db3282f8 with the readiness fix | 83 | 18,212 | 15,289 | 0 |
+| radio, 9 poles for 240 s, bursts of 200 requests | 4805 | e0193ebb | 41 | 8,244 | 5,544 | A pole in a partition served a withdrawn clip twice, which is a documented limit. Too short for a distant copy |
+| tunnels | 4806 | e0193ebb | 27 | 6,680 | 4,862 | An export on a phone whose only pole was dead lacked the newest version. It exited with 3 and `is_list_complete` false, so the answer was truthful |
+
+The checker reports both of those cases, with the label K14, and was left so. An upgrade from 1cce79a to db3282f8 passed.
