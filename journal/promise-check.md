@@ -536,7 +536,15 @@ The checker now accepts `over_capacity` as an explicit refusal of an HLS segment
 | radio | 4804 | db3282f8 with the readiness fix | 83 | 18,212 | 15,289 | 0 |
 | radio, 9 poles for 240 s, bursts of 200 requests | 4805 | e0193ebb | 41 | 8,244 | 5,544 | A pole in a partition served a withdrawn clip twice, which is a documented limit. Too short for a distant copy |
 | tunnels | 4806 | e0193ebb | 27 | 6,680 | 4,862 | An export on a phone whose only pole was dead lacked the newest version. It exited with 3 and `is_list_complete` false, so the answer was truthful |
+| radio, with up to seven faults at once | 4807 | the same, with two poles sharing a repair | 126 | 15,807 | 11,855 | The two defects below; three cases like the two above. A partition and a power loss of the site prevented any distant copy |
 
 The self-test planted 31 kinds of fault in the record of seed 4803, 14 of them for the new checks, and the checker found each.
 
-The checker reports both of those cases, with the label K14, and was left so. An upgrade from 1cce79a to db3282f8 passed.
+The checker reports those cases of a cut-off node, with the label K14, and was left so. An upgrade from 1cce79a to db3282f8 passed.
+
+Seed 4807 showed two defects, which stay open:
+
+| defect | cause | why it is not fixed |
+| --- | --- | --- |
+| After the faults, 14 nodes listed a revoked camera's feed with 7 segments and 9 with 6, none as an estimate. Two had said 4 in the first 15 s | `revoke --keep-before` ran in a partition that did not know the feed, so it signed no limit for it. Each node then divides a difference of two calendar ages by 2 s, and ages agree only to 1 or 2 s | Nodes cannot agree on a function of inexact ages. Only a signed limit is exact, and `revoke` had asked to be repeated. An estimate would wait for an inventory, which finds the voided segments. No bytes were wrong or lost |
+| Three live playlists went back, from segment 17 or 18 to 2 or 4, just after their poles restarted. One was current again after 2 s; another rose by two segments a second | With no route to the camera, a pole takes the edge from a holder that may have old segments alone. This is inferred from the record, not traced | The pole keeps no edge on disk. Each sequence number still named the same segment |
