@@ -24,12 +24,13 @@ constexpr double kInitialDeviationShare = 0.2;
 constexpr Duration kMinOutageTime = 950ms;
 constexpr double kOutagePerTransitTime = 2;
 
-/// Each link is exposed to jams, and no measurement foretells a detour. From the first of these
-/// path lengths to the second, the least delay rises to the longest.
-constexpr double kShortPathLinkCount = 9;
-constexpr double kLongPathLinkCount = 11;
-/// A viewer with that delay may start this much below it.
+/// A viewer that needs the longest delay may start this much below it.
 constexpr Duration kMaxExposedStartDeficit = 1s;
+/// Any other viewer waits until it is this close to its delay, or its first layers would be late.
+constexpr Duration kMaxDelayDeficit = 100ms;
+/// That wait ends at this delay, which a page can reach from the newest segment within its longest
+/// startup. An older first segment would cost the mesh a backlog.
+constexpr Duration kMaxHeldDelay = 4550ms;
 
 /// The wait for a beacon, one transfer, and the time in which a page decodes it.
 constexpr Duration kMinReserve = 550ms;
@@ -37,9 +38,10 @@ constexpr Duration kMinReserve = 550ms;
 constexpr double kIdleLoad = 0.15;
 /// Above this load, a page gets whole segments: each part costs a wake-up and a short aggregate.
 constexpr double kMaxPartLoad = 0.3;
-/// For each unit of load above kIdleLoad: the growth of the reserve, and of the whole delay.
+/// The growth of the reserve for each unit of load above kIdleLoad.
 constexpr Duration kReservePerLoad = 1330ms;
-constexpr Duration kDelayPerLoad = 3900ms;
+/// The whole delay grows with the square of that load, since queues are long only near saturation.
+constexpr Duration kDelayPerSquaredLoad = 5200ms;
 /// The burst time comes from the mean goodput. In a fade, the burst's last viewers would get only
 /// their fallbacks. Only the delay gets this factor, not the time by which the burst starts early.
 constexpr double kBurstMargin = 1.5;
@@ -63,13 +65,9 @@ Duration multiply_time(Duration time, double factor) {
   return std::chrono::round<Duration>(time * factor);
 }
 
-/// Returns how far the delay must go towards the longest, from 0 to 1, because an outage that only
-/// the longest covers is likely.
-double compute_exposure(const DeliveryConditions& conditions) {
-  if (conditions.roam_time >= kMaxRoamTime) return 1;
-  return std::clamp(
-      (conditions.link_count - kShortPathLinkCount) / (kLongPathLinkCount - kShortPathLinkCount),
-      0.0, 1.0);
+/// Returns true if an outage that only the longest delay covers is likely.
+bool needs_max_delay(const DeliveryConditions& conditions) {
+  return conditions.roam_time >= kMaxRoamTime;
 }
 
 }  // namespace
@@ -123,10 +121,9 @@ PlayoutTarget DelayController::compute_target(const DeliveryConditions& conditio
                                               TimePoint now) const {
   const double excess_load = std::max(conditions.load - kIdleLoad, 0.0);
   const Duration queue_time = multiply_time(kReservePerLoad, excess_load);
-  const double exposure = compute_exposure(conditions);
-  const unsigned part_count = fixed_delay_ || conditions.load > kMaxPartLoad || exposure == 1
-                                  ? 1
-                                  : conditions.max_part_count;
+  const bool is_exposed = needs_max_delay(conditions);
+  const unsigned part_count =
+      fixed_delay_ || conditions.load > kMaxPartLoad || is_exposed ? 1 : conditions.max_part_count;
   const Duration burst_time =
       std::clamp(conditions.burst_time / part_count - queue_time, 0us, kMaxBurstTime);
   const Duration mesh_time =
@@ -137,7 +134,7 @@ PlayoutTarget DelayController::compute_target(const DeliveryConditions& conditio
                transfer_time_.get_peak(now) + kPeakMargin);
   // A busy radio carries few enhancement layers, so its allowance counts from the base layer.
   const Duration busy_time = conditions.transit_time + kPeakMargin + kMinReserve +
-                             multiply_time(kDelayPerLoad, excess_load);
+                             multiply_time(kDelayPerSquaredLoad, excess_load * excess_load);
   const Duration capture_time = kSegmentDuration / part_count;
   const Duration roam_reserve =
       conditions.has_fallback ? 0s : std::max(conditions.roam_time - kMinRoamTime, 0us);
@@ -147,9 +144,7 @@ PlayoutTarget DelayController::compute_target(const DeliveryConditions& conditio
   const Duration path_delay =
       capture_time +
       std::max(std::max(mesh_time + last_hop_time, busy_time) + roam_reserve, outage_time);
-  const Duration exposure_delay =
-      exposure > 0 ? path_delay + multiply_time(PlayoutTarget::kMaxDelay - path_delay, exposure)
-                   : 0s;
+  const Duration exposure_delay = is_exposed ? PlayoutTarget::kMaxDelay : 0s;
   const Duration delay = fixed_delay_.value_or(
       std::min(std::max({path_delay, exposure_delay, interrupted_delay_.get_peak(now)}),
                PlayoutTarget::kMaxDelay));
@@ -162,12 +157,14 @@ PlayoutTarget DelayController::compute_target(const DeliveryConditions& conditio
   const Duration start_delay =
       capture_time + conditions.transit_time +
       std::max(reserve, std::max(conditions.roam_time, kMinRoamTime) - kMaxStartDeficit);
+  const Duration min_delay =
+      std::max({start_delay, std::min(delay - kMaxDelayDeficit, kMaxHeldDelay),
+                exposure_delay - kMaxExposedStartDeficit});
   return {.delay = delay,
           .reserve = reserve,
           .burst_time = burst_time,
           .start_wait = std::max(kMinFirstPlayTime, reserve * 3 / 4),
-          .min_delay = fixed_delay_.value_or(
-              std::min(delay, std::max(start_delay, exposure_delay - kMaxExposedStartDeficit))),
+          .min_delay = fixed_delay_.value_or(std::min(delay, min_delay)),
           .part_count = part_count,
           .roam_time = conditions.roam_time};
 }

@@ -1,7 +1,9 @@
 #pragma once
 
-#include "consumer/roam_time_estimator.hpp"
+#include <optional>
+
 #include "content/playout_target.hpp"
+#include "content/roam_time.hpp"
 
 namespace ridgecast {
 
@@ -45,8 +47,6 @@ struct DeliveryConditions {
   Duration peak_transit_time{};
   /// The transit time of all the layers that the node fetches.
   Duration layer_transit_time{};
-  /// About how many links lie between the camera and this node.
-  double link_count = 1;
   /// How long the access radio takes to send one segment to all the viewers of the feed.
   Duration burst_time{};
   /// The share of the access radio's capacity that base layers take, or soon may.

@@ -234,6 +234,13 @@ class CellWithNeighborTest : public StageTest {
   Cell cell{environment, face, exchange};
 };
 
+TEST_F(CellWithNeighborTest, LearnsTheRoamTimeFromItsNeighbor) {
+  CellReport report{.access_point = {LinkAddress{1000}, kChannelId}};
+  for (std::uint32_t key = 0; key < 4; ++key) report.roam_gaps.push_back({RoamKey{key}, 2s});
+  exchange.on_report(encode_cell_report(report));
+  EXPECT_EQ(cell.get_roam_time(), kMaxRoamTime);
+}
+
 TEST_F(CellWithNeighborTest, AnOverloadedCellServesAPhoneFirstAndThenMovesIt) {
   const Client client = create_client(1);
   const TimePoint deadline = scheduler.now() + 1s;

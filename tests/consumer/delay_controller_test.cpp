@@ -59,14 +59,27 @@ TEST(DelayControllerTest, AViewerBelowItsTargetStillHasTimeForEnhancementLayers)
       3600ms);
 }
 
-TEST(DelayControllerTest, ALongPathOrSlowRoamsGiveTheLongestDelayNearlyFromTheStart) {
-  for (const DeliveryConditions& conditions :
-       {DeliveryConditions{.link_count = 12}, {.roam_time = kMaxRoamTime}}) {
-    const PlayoutTarget target = DelayController().compute_target(conditions, std::nullopt, {});
-    EXPECT_EQ(target.delay, PlayoutTarget::kMaxDelay);
-    EXPECT_EQ(target.min_delay, 5900ms);
-  }
-  EXPECT_EQ(compute_delay({.link_count = 9}), compute_delay({}));
+TEST(DelayControllerTest, SlowRoamsGiveTheLongestDelayNearlyFromTheStart) {
+  const PlayoutTarget target =
+      DelayController().compute_target({.roam_time = kMaxRoamTime}, std::nullopt, {});
+  EXPECT_EQ(target.delay, PlayoutTarget::kMaxDelay);
+  EXPECT_EQ(target.min_delay, 5900ms);
+}
+
+TEST(DelayControllerTest, AViewerStartsNearItsDelayUnlessThatNeedsAnOlderSegment) {
+  const auto compute_min_delay = [](Duration layer_transit_time) {
+    return DelayController()
+        .compute_target({.layer_transit_time = layer_transit_time}, std::nullopt, {})
+        .min_delay;
+  };
+  EXPECT_EQ(compute_min_delay(1700ms), compute_delay({.layer_transit_time = 1700ms}) - 100ms);
+  EXPECT_EQ(compute_min_delay(2400ms), 4550ms);
+}
+
+TEST(DelayControllerTest, TheLoadAddsMostOfItsDelayNearSaturation) {
+  EXPECT_LT(compute_delay({.load = 0.6}), 4s);
+  EXPECT_GT(compute_delay({.load = 0.9}), 5700ms);
+  EXPECT_EQ(compute_delay({.load = 1.05}), PlayoutTarget::kMaxDelay);
 }
 
 TEST(DelayControllerTest, AViewerOffTheRadioGetsAShorterDelayOnlyWhileItsFeedIsSteady) {
@@ -96,26 +109,6 @@ TEST(DelayControllerTest, ASlowRoamExtendsTheReserveOnlyWithoutAFallback) {
   EXPECT_EQ(DelayController().compute_target(conditions, 4s, {}).reserve, 1550ms);
   conditions.has_fallback = true;
   EXPECT_EQ(DelayController().compute_target(conditions, 4s, {}).reserve, 550ms);
-}
-
-TEST(RoamTimeEstimatorTest, FollowsTheShortestGapsOfTheRecentPhones) {
-  RoamTimeEstimator estimator;
-  for (int client = 0; client < 32; ++client)
-    estimator.record_arrival(client, 300ms + client * 50ms);
-  EXPECT_EQ(estimator.get_roam_time(), kMinRoamTime);
-  for (int client = 0; client < 32; ++client) estimator.record_arrival(client, 30s);
-  EXPECT_EQ(estimator.get_roam_time(), kMinRoamTime);
-  for (int client = 32; client < 64; ++client) estimator.record_arrival(client, 2200ms);
-  EXPECT_EQ(estimator.get_roam_time(), kMaxRoamTime);
-}
-
-TEST(RoamTimeEstimatorTest, OnePhoneCannotMoveTheEstimate) {
-  for (const auto& [usual_gap, false_gap] : {std::pair(500ms, 4000ms), std::pair(2000ms, 1ms)}) {
-    RoamTimeEstimator estimator;
-    for (int client = 1; client <= 5; ++client) estimator.record_arrival(client, usual_gap);
-    for (int index = 0; index < 100; ++index) estimator.record_arrival(0, false_gap);
-    EXPECT_EQ(estimator.get_roam_time(), std::min<Duration>(usual_gap + 1s, kMaxRoamTime));
-  }
 }
 
 }  // namespace

@@ -26,7 +26,6 @@ void SegmentPusher::update_target() {
       {.transit_time = path.transit_time,
        .peak_transit_time = transit.get_peak_transit_time(now()),
        .layer_transit_time = transit.estimate_layer_transit_time(),
-       .link_count = context_.count_links(stream_->origin),
        .burst_time =
            client_ ? context_.players.estimate_burst_time({stream_->id, cursor_.get_next_segment()})
                    : 0s,
@@ -60,7 +59,7 @@ double SegmentPusher::get_load() const { return client_ ? context_.cell->get_loa
 bool SegmentPusher::is_radio_idle() const { return client_ && get_load() < kTuning.idle_load; }
 
 Duration SegmentPusher::get_roam_time() const {
-  return client_ ? context_.roam_times.get_roam_time() : 0s;
+  return client_ ? context_.cell->get_roam_time() : 0s;
 }
 
 bool SegmentPusher::can_send_fallback() const {
