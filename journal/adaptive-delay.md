@@ -139,8 +139,8 @@ Good sessions, kbps and the median delay, in single runs:
 | seed 1003 | 0.994, 1,888, 4.4 | 0.996, 1,996 |
 | seed 1004 | 0.998, 1,877, 4.4 | 0.999, 2,077 |
 
-So since a detour starts within 0.4 s, jam-detour's good sessions no longer need that rule. Without it, the site has 3.3 to 3.9 switches a minute and 86% to 98% of the picture. The rule is still in place:
-its removal has not been measured on any other site, and it is the first thing to try for festival-full's median and for parts on festival-1000.
+So since a detour starts within 0.4 s, jam-detour's good sessions no longer need that rule. Without it, the site has 3.3 to 3.9 switches a minute and 86% to 98% of the picture. It has since been
+[removed](delay-against-picture.md).
 
 ## From the camera to the screen
 
@@ -176,5 +176,6 @@ and a revision of the record would make every page reload its init segment. The 
 
 ## Open
 
+[The delay against the picture](delay-against-picture.md) has the later changes, and what stands in the way of 4.5 s.
+
 - `CpuBudgetTest` and `CrowdRecoveryTest` depend on their seeds. On the former's site, the smooth share was 0.63 to 0.99 over six seeds at a fixed delay, and 0.71 to 0.98 with the first controller; the means are 0.87 and 0.82.
-- A pole learns the roam time only from its own arrivals, so a quiet pole beside a crowd learns it late. One byte in the cell report would share it.
