@@ -71,6 +71,7 @@ and 13% came with a change of pole, to one that must first fetch the feed. At 6.
 
 **A start near the target.** A fifth of the falls were pages that had just started below their target, got the cached layers, and could not wait for the next ones. A page now holds its first segment until it is within 0.1 s of the target.
 With S, festival-1000 went from 0.999, 2,237, 4.57, 2.4 to 1.000, 2,351, 4.53, 1.5, and the median tap to picture from 0.09 to 0.14 s. peak-faults did not change.
+The kept rule waits only for the layers' need: on an unmeasured feed the target also contains a guess of the outage time, which held an idle site's page until 3.9 s.
 
 **A quadratic allowance for the load.** With M, main-stage went from 5.19 and 5.50 s to 4.75 and 5.05 s with the same good sessions (0.996 on both seeds, against 0.995 and 0.997). Thinning needs the long buffer above a load of 0.9,
 so the allowance is 0.6 of the linear one at a load of 0.6, and equal at 0.9. I did not measure that curve by itself.

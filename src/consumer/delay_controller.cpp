@@ -26,7 +26,7 @@ constexpr double kOutagePerTransitTime = 2;
 
 /// A viewer that needs the longest delay may start this much below it.
 constexpr Duration kMaxExposedStartDeficit = 1s;
-/// Any other viewer waits until it is this close to its delay, or its first layers would be late.
+/// Any other viewer waits until it is this close to the delay that its enhancement layers need.
 constexpr Duration kMaxDelayDeficit = 100ms;
 /// That wait ends at this delay, which a page can reach from the newest segment within its longest
 /// startup. An older first segment would cost the mesh a backlog.
@@ -157,8 +157,9 @@ PlayoutTarget DelayController::compute_target(const DeliveryConditions& conditio
   const Duration start_delay =
       capture_time + conditions.transit_time +
       std::max(reserve, std::max(conditions.roam_time, kMinRoamTime) - kMaxStartDeficit);
+  const Duration layer_delay = capture_time + mesh_time + last_hop_time;
   const Duration min_delay =
-      std::max({start_delay, std::min(delay - kMaxDelayDeficit, kMaxHeldDelay),
+      std::max({start_delay, std::min(layer_delay - kMaxDelayDeficit, kMaxHeldDelay),
                 exposure_delay - kMaxExposedStartDeficit});
   return {.delay = delay,
           .reserve = reserve,
