@@ -39,7 +39,8 @@ These later runs include overhearing, and the first two were stopped early. They
 | `festival-large`, to about 96 s of 120 | 0.97 of 656 | 0.17 of 1,192 |
 | `clip-import` | 1.0 of 542 | 0.27 of 300 |
 
-`custody-backlog` later ran to its end, with 1.0 for all layers. `festival-large` as a whole has 0.45, and misses the aim of 0.95; [what holds its clips back](handover-beside-a-crowd.md) has the cause.
+`custody-backlog` later ran to its end, with 1.0 for all layers. `festival-large` as a whole had 0.45, and has 0.98 since [clips ignore pauses](handover-beside-a-crowd.md).
+With that change, on seed 2001, `custody-backlog` has 1.0 to its end, the feeds of `clip-import` have 540 of 540, and `old-video-crowd` has 0.999 good sessions.
 
 On `custody-backlog` the picture rose. The old hand-over replaced poles whose receipts the budget had refused, and 604 surplus copies were made and released; now none is.
 
@@ -132,6 +133,19 @@ The prefetch exists so that enhancement layers arrive in time, so it now stops o
 
 The factor of 8 meets the aim of one half there, and was not kept, because it applies to every replay. With 190 replay viewers on that site it raised them only from 330 to 360 kbit/s, and live viewers went from 1,054 to 1,079 on one seed
 and from 1,110 to 913 on another. It needs runs of `festival-full`, or a bid that falls with the number of clips on a channel.
+
+A second attempt (commit 96686fd6, `LV1=8`) raised only the bids under 8, so that a clip's crowd gains nothing. The site is its `bench/custody/lone.toml`, with the clips' publishers killed at 38 s.
+
+| | as it is | bids under 8 are raised |
+| --- | --- | --- |
+| eight lone viewers' share of the picture of live viewers within 70 m, seeds 1 to 3 | 0.44, 0.53, 0.54 | 0.58, 0.66, 0.69 |
+| those of the 24 with about the base layer alone (under 400 kbit/s) | 15 | 1 |
+| `festival-full`, live viewers' kbit/s, seeds 1 to 3 | 1,017, 1,007, 1,021 | 1,015, 982, 995 |
+| 190 replay viewers among 1,600 live ones, seed 1: replay and live kbit/s | 570 and 1,359 | 452 and 1,228 |
+| `festival-long-tail`, seed 1: good sessions and kbit/s (the first from db3282f8) | 0.959, 337 | 0.956, 330 |
+
+It was not kept. It meets the aim while such viewers are few, and costs live viewers 2 to 10% when they are many, with no gain for the clips. A bid that falls with the number of clips on a channel
+needs that number in the neighbours' airtime reports, and was not built.
 
 A first version also advertised partial copies, and viewers then stayed with a holder of two layers. Only whole copies are advertised.
 
