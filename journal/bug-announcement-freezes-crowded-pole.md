@@ -14,5 +14,9 @@ segments' window until the phone's next beacon. The radio's busy time fell from 
 **Cost.** The 99th percentile of the delay on that site rose from 2.7 to 3.2 s. A pole wakes about 80 pages a second for it; the others get it with their next ping.
 On a shared channel the old rule stays, because [more deliveries were late](bug-announcements-late-or-hidden.md) without it.
 
+**It recurred on one seed in four to six,** with an admitted ratio of 0.78 against 0.99. One slow phone had made the pole count its channel as shared, so the old rule applied, and the radio was 0.11 busy for 5 s.
+My first guess, frames for departed phones in the best-effort queue, was wrong; a trace of the window showed 82 messages and no segment in it. The old rule now applies only while segments have no backlog.
+Seed 48 went from 0.778 to 0.995, and five more seeds have 0.993 to 0.998, with every announcement on time. The test is `ResponseQueueTest.UrgentMessagesDisplaceNoBacklogOfSegments`.
+
 **Open.** Announcements no longer go ahead of all waiting segments, as a later review noted: beyond 8 pages they wait for each other while segments go on. That order is what froze the viewers, so it was not restored.
 `ResponseQueueTest.NoSegmentPrecedesAWaitingUrgentMessage` is expected to fail.

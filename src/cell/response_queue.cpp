@@ -37,8 +37,9 @@ ResponseQueue::Entry::~Entry() {
 OperationHandle ResponseQueue::add_response(QueuedResponse response) {
   add_file_bytes(static_cast<double>(response.file_bytes));
   auto entry = std::make_unique<Entry>(*this, std::move(response));
-  if (entry->response.is_urgent_message && estimator_.is_channel_shared()) {
-    // There it displaces segments, which halves the late deliveries beside a hidden pole.
+  if (entry->response.is_urgent_message && estimator_.is_channel_shared() && !is_backlogged()) {
+    // There it displaces segments, which halves the late deliveries beside a hidden pole. During a
+    // backlog, the viewers' buffers could not cover that.
     entry->response.is_urgent_message = false;
     entry->response.deadline = TimePoint{};
   }

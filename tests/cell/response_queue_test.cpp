@@ -101,6 +101,23 @@ TEST_F(ResponseQueueTest, UrgentMessagesDisplaceSegmentsOnASharedChannel) {
   EXPECT_TRUE(written.empty());
 }
 
+TEST_F(ResponseQueueTest, UrgentMessagesDisplaceNoBacklogOfSegments) {
+  estimator.record_starved_station(/*was_paused=*/false);
+  for (int id = 1; id < 400; ++id) add_response(id, 75'000);
+  deliver_for(2500ms, 7.5e6);
+  ASSERT_TRUE(estimator.is_channel_shared());
+  ASSERT_TRUE(queue.is_backlogged());
+  for (int id = 1000; id < 1300; ++id) {
+    handles[id] = queue.add_response({.deadline = scheduler.now() + kThumbnailDelay,
+                                      .write_response = [](AccessCategory) {},
+                                      .get_outstanding_bytes = [] { return 1; },
+                                      .is_urgent_message = true});
+  }
+  const std::size_t written_count = written.size();
+  deliver_for(500ms, 7.5e6);
+  EXPECT_GE(written.size(), written_count + 40);
+}
+
 TEST_F(ResponseQueueTest, SlowReadersDoNotLowerTheCapacity) {
   const double capacity = queue.get_byte_capacity();
   // One client that acknowledges slowly, and then many whose receive windows are closed.
