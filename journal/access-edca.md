@@ -79,3 +79,11 @@ The last two rows are from a later commit, whose adaptive delay makes the old se
 
 **What stands in the way.** Transmissions alone would allow 82 Mbit/s of base layers. With enhancement layers, poles with 45 to 100 viewers of unlimited-backbone deliver 85 to 89 Mbit/s of nominal rate against the roofline's 87, so the scheduler withholds nothing there.
 Poles with under 20 viewers play 2,630 to 2,730 kbps of 3,000: each session's first segment is a base layer, and so is the first after a roam.
+
+## Countries with ETSI's minimums
+
+`provision` wrote the second video queue everywhere, and left it to Linux to raise the values. mac80211's `ieee80211_set_txq_params()` does that, from the WMM rule of wireless-regdb.
+But the database has that rule for 55 countries, and omits it for 52 others of ETSI's radar region, such as Serbia and Australia. A driver without mac80211 does not pass through that function at all. And a plan's simulation counted on the queue in every country.
+
+Now `provision` itself raises the values in all 107, and its plan sets `radio.access.etsi_minimums`. I did not check the law of each of the 52, and chose the side that cannot be illegal.
+The rule covers both bands, because `fleet` can change a pole's channel but not its `hostapd.conf`.
