@@ -148,7 +148,9 @@ void StationTable::follow_nearest_phones() {
     std::uint16_t channel = 0;
   };
   std::vector<ServedPhone> served;
+  served.reserve(stations_.size());
   for (const Station& station : stations_) {
+    prefetch_later_radio(station);
     if (station.has_pole() && station.radio->is_active) {
       served.push_back({station.radio->position, station.channel});
     }
