@@ -35,8 +35,9 @@ class Crowd final : EventSink {
         node_(create_phone_config(settings), environment_, {}),
         report_time_(run_start),
         report_timer_(loop.get_scheduler(), [this] { send_report(); }) {
+    // A page starts with its first PhoneState. Before that its SYN would be lost for a second.
     for (const WorkloadSpec& spec : settings.workloads)
-      start_page(phones_.try_emplace(spec.node, *this, spec, run_start).first->second);
+      phones_.try_emplace(spec.node, *this, spec, run_start);
     send_report();
   }
 
@@ -50,7 +51,7 @@ class Crowd final : EventSink {
     const WorkloadSpec& spec;
     PhoneLink link;
     NodeRecorder recorder;
-    std::optional<Workload> workload;  ///< Absent while the phone has no power.
+    std::optional<Workload> workload;  ///< Absent unless the phone is known to have power.
   };
 
   void start_page(Phone& phone) {

@@ -41,8 +41,10 @@ void CrowdDirector::update_links() {
   std::vector<const Page*> changed_pages;
   for (Page& page : pages_) {
     const NodeIndex pole = find_reachable_pole(page.state.phone);
-    if (std::exchange(page.state.pole, pole) != pole) changed_pages.push_back(&page);
+    if (std::exchange(page.state.pole, pole) != pole || !has_sent_states_)
+      changed_pages.push_back(&page);
   }
+  has_sent_states_ = true;
   send_states(changed_pages);
 }
 

@@ -47,6 +47,7 @@ class CrowdDirector {
   const SitePlan& plan_;
   const SiteNetwork& network_;
   SiteHosts& hosts_;
+  bool has_sent_states_ = false;
   std::vector<Page> pages_;        ///< By ascending phone.
   std::vector<AccessLink> links_;  ///< By pole.
   std::map<std::size_t, PlannedFault> faults_;
