@@ -89,6 +89,25 @@ Each pole now reports its arrivals' gaps, and adds its neighbours' to its own. A
 The mean loss fell from 0.015 to 0.005; seed 2 still loses 0.010. What remains is the first pages, which start before any phone has moved.
 A gap takes the form of a station's entry with an age of 0, which no station has, so a released pole takes it for an unknown phone and the link protocol's version stays.
 
+## The result, and parts
+
+dfa02707's rules, on the unused seed 2001, at full length:
+
+| | whole segments | parts of 1 s | fixed 6.9 s |
+| --- | --- | --- | --- |
+| festival-full | 0.998, 1,026, 5.01, 1.6 | 0.999, 867, 4.35, 3.3 | |
+| festival-1000 | 0.999, 2,271, 4.57, 2.0 | 0.999, 2,157, 3.61, 4.2 | |
+| main-stage | 0.996, 687, 4.94, 1.5 | | |
+| main-stage-failure | 0.992, 668, 5.04, 1.5 | | 0.996, 668, 6.95, 1.3 |
+| peak-faults | 0.993, 2,307, 4.53, 2.8 | | 0.997, 2,390, 6.97, 1.4 |
+| reluctant-phones | 0.975, 643, 6.87, 1.5 | | 0.981, 624, 6.94, 1.3 |
+
+**Parts stay off.** They give festival-full its 4.5 s, but cost 15% of its picture. On festival-1000, parts of 0.5 s gave 1.000, 1,754, 3.49, 6.5 and 1.000, 1,867, 3.21, 5.6 (100 s, seeds 2001 and 2002), and parts of 1 s with
+S and A gave 1.000, 2,168, 3.34, 4.7 (seed 1). So no variant reaches 3.0 s, and the closest are below 2,000 kbps. The rule for long paths was not the obstacle: the layers' tail, and the airtime of short aggregates, are
+([signed-parts.md](signed-parts.md#results)). The runs with a lower threshold for withdrawing a hop's offer exceeded their timeout, so that is still unmeasured.
+
+jammed-bridge had 0.992 to 1.000 on seeds 1 to 6. At db3282f8 it had 1.000 on five of them and 0.626 on seed 3, so its collapse by chance is older than these changes.
+
 ## An overloaded backbone
 
 I expected the long delay to help there. Seed 1 at db3282f8, as good sessions of all and of the admitted:
