@@ -11,7 +11,7 @@ namespace ridgecast {
 using ndn::kMaxPacketSize;
 
 /// The first byte of every message. A node drops and counts messages of another version.
-inline constexpr std::uint8_t kProtocolVersion = 9;
+inline constexpr std::uint8_t kProtocolVersion = 10;
 
 /// Ridgecast's private NDNLPv2 header fields. Each field holds one message. The types lie in
 /// 800-959 with the low two bits zero, so other NDN implementations ignore them.
