@@ -26,6 +26,8 @@ constexpr double kOutagePerTransitTime = 2;
 
 /// A viewer that needs the longest delay may start this much below it.
 constexpr Duration kMaxExposedStartDeficit = 1s;
+/// The same on an overloaded backbone, to which each older first segment adds load.
+constexpr Duration kMaxOverloadedStartDeficit = 1700ms;
 /// Any other viewer waits until it is this close to the delay that its enhancement layers need.
 constexpr Duration kMaxDelayDeficit = 100ms;
 /// That wait ends at this delay, which a page can reach from the newest segment within its longest
@@ -67,7 +69,7 @@ Duration multiply_time(Duration time, double factor) {
 
 /// Returns true if an outage that only the longest delay covers is likely.
 bool needs_max_delay(const DeliveryConditions& conditions) {
-  return conditions.roam_time >= kMaxRoamTime;
+  return conditions.roam_time >= kMaxRoamTime || conditions.is_backbone_overloaded;
 }
 
 }  // namespace
@@ -158,9 +160,11 @@ PlayoutTarget DelayController::compute_target(const DeliveryConditions& conditio
       capture_time + conditions.transit_time +
       std::max(reserve, std::max(conditions.roam_time, kMinRoamTime) - kMaxStartDeficit);
   const Duration layer_delay = capture_time + mesh_time + last_hop_time;
+  const Duration start_deficit =
+      conditions.is_backbone_overloaded ? kMaxOverloadedStartDeficit : kMaxExposedStartDeficit;
   const Duration min_delay =
       std::max({start_delay, std::min(layer_delay - kMaxDelayDeficit, kMaxHeldDelay),
-                exposure_delay - kMaxExposedStartDeficit});
+                exposure_delay - start_deficit});
   return {.delay = delay,
           .reserve = reserve,
           .burst_time = burst_time,

@@ -17,6 +17,10 @@ Duration compute_enhancement_delay(const ChannelState& channel, const PendingEnt
                   : channel.compute_saturation_delay());
 }
 
+bool is_contended_edge_query(const PendingEntry& entry, const Face& face) {
+  return entry.segment_number == kAnySegment && face.is_contended_backbone();
+}
+
 }  // namespace
 
 void BackboneRecovery::schedule_renewal(PendingEntry& entry, TimePoint expiry) {
@@ -64,6 +68,10 @@ TimePoint BackboneRecovery::compute_repair_time(const PendingEntry& entry) {
   // queued further upstream, and each hop there repairs its own losses.
   if (entry.get_complete_layer_count() == 0)
     delay += (entry.has_partial_layer() ? 1 : 3) * compute_queue_delay();
+  if (get_face().is_congested() && !entry.has_partial_layer())
+    delay = std::max(delay, kTransportTuning.min_congested_delay);
+  if (is_contended_edge_query(entry, get_face()))
+    delay = std::max(delay, kTransportTuning.min_edge_query_delay);
   return compute_data_deadline(entry, delay);
 }
 
@@ -113,11 +121,27 @@ void BackboneRecovery::prepare_request(PendingEntry& entry, BlockRequest& reques
   const LinkProperties& link = get_face().get_properties();
   request.is_listener = entry.is_listener && !request.is_unicast_only && can_share_unicasts(link);
   request.is_relay = entry.state.is_relayed;
+  request.needs_no_status = can_omit_status(entry, request);
+  request.is_repeated_repair = request.is_listener && request.has_manifest &&
+                               entry.has_partial_layer() && !request.missing.empty() &&
+                               entry.recovery.record_repair(request.missing.front().block);
   request.is_after_broadcast |= entry.is_repairing_capture();
   entry.state.path.has_long_bursts =
       link.is_backbone_radio() &&
       compute_base_burst_time(*entry.state.stream, compute_unicast_seconds(link)) >=
           kTransportTuning.min_long_burst_time;
+}
+
+bool BackboneRecovery::can_omit_status(const PendingEntry& entry, const BlockRequest& request) {
+  // A standing request needs its ceiling, and a transfer the report of a stalled disk.
+  if (request.repeat_delay || request.transfer_layer_count > 0) return false;
+  Face& face = get_face();
+  if (entry.recovery.get_sequence() == 0)
+    return face.is_congested() || is_contended_edge_query(entry, face);
+  // Only a missing status shows that a silent neighbour has failed.
+  return face.is_congested() &&
+         face.was_heard_since(entry.upstream.neighbor->address,
+                              get_environment().now() - kTransportTuning.max_unconfirmed_silence);
 }
 
 void BackboneRecovery::on_progress(const Reception& reception) {

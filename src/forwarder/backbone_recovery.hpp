@@ -30,6 +30,9 @@ class BackboneRecovery final : public RecoveryPolicy {
  private:
   /// Returns true if the neighbour has the next layer of a transfer and answers, but no symbol
   /// arrives although the channel has room.
+  /// Returns true if the radio's retries must suffice for `request`, because its status and the
+  /// repetitions until that arrives would delay base layers.
+  bool can_omit_status(const PendingEntry& entry, const BlockRequest& request);
   bool is_enhancement_transfer_stuck(const PendingEntry& entry);
 
   TimePoint last_symbol_at_;

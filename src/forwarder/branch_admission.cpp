@@ -13,12 +13,23 @@ constexpr Duration kFeedLifetime = 2 * kSegmentDuration;
 /// The same for another version, to which the viewers of a restarted camera move.
 constexpr Duration kRestartTime = 5 * kSegmentDuration;
 
+/// Returns true if pauses show that base layers load `face` or the channel further upstream.
+bool is_mostly_paused(Face* face) {
+  const ChannelState& channel = face->get_channel();
+  return face->is_contended_backbone() &&
+         channel.pause_ratio > kTransportTuning.warning_pause_ratio &&
+         channel.recent_busy_ratio > kTransportTuning.min_warning_busy_ratio;
+}
+
 }  // namespace
 
 bool BranchAdmission::try_admit_request(PendingEntry& entry, const RequestTerms& terms) {
   const bool is_playback = terms.playback_layer_count > 0;
   // Transfers are paced instead, and have no deadline that a viewer would notice.
   if (!is_playback && entry.segment_number != kAnySegment) return true;
+  if (is_playback && !terms.is_urgent && !entry.is_branch_admitted &&
+      entry.state.stream->is_running_feed())
+    record_transit_time(entry.state.path);
   detect_overload();
   if (is_playback && should_end_flow(entry, terms)) {
     admitted_feeds_.erase(entry.state.stream->name);
@@ -31,6 +42,15 @@ bool BranchAdmission::try_admit_request(PendingEntry& entry, const RequestTerms&
   if (!entry.is_branch_admitted) return false;
   if (is_playback && entry.state.stream->is_running_feed()) record_feed(*entry.state.stream);
   return true;
+}
+
+bool BranchAdmission::is_overloaded() const {
+  const TimePoint now = scheduler_.now();
+  if (overloaded_at_ > now - kTransportTuning.overload_memory ||
+      warned_at_ > now - kTransportTuning.warning_time)
+    return true;
+  // After all poles have restarted, every page resumes before any pause has lasted.
+  return now < grace_end_ && std::ranges::any_of(faces_, &Face::is_congested);
 }
 
 bool BranchAdmission::is_established(const PendingEntry& entry, const RequestTerms& terms) const {
@@ -87,11 +107,24 @@ void BranchAdmission::record_feed(const Stream& stream) {
                 [&](const auto& feed) { return feed.second.second + kRestartTime < now; });
 }
 
+void BranchAdmission::record_transit_time(const LivePath& path) {
+  // Long bursts are slow on an idle channel too.
+  transit_seconds_ =
+      std::lerp(transit_seconds_, path.has_long_bursts ? 0 : to_seconds(path.transit_time),
+                kTransportTuning.transit_time_gain);
+  transit_sampled_at_ = scheduler_.now();
+}
+
 void BranchAdmission::detect_overload() {
   const TimePoint now = scheduler_.now();
+  if (faces_.empty()) return;
+  if (compute_excess_transit_seconds() > 0 && std::ranges::all_of(faces_, is_mostly_paused))
+    warned_at_ = now;
+  if (now < grace_end_) return;
   // Enhancement layers go before viewers, so base layers first get the channel for one segment.
   const bool is_pause_lasting = std::ranges::all_of(faces_, [&](Face* face) {
-    return face->get_pause().get_elapsed_time(now) >= kSegmentDuration;
+    return face->get_pause().get_elapsed_time(now) >= kSegmentDuration ||
+           face->get_channel().pause_ratio > kTransportTuning.overload_pause_ratio;
   });
   if (is_pause_lasting && measure_base_load() > kTransportTuning.overload_busy_ratio)
     overloaded_at_ = now;
@@ -110,7 +143,13 @@ double BranchAdmission::measure_base_load() const {
     load = std::min(load, std::max({channel.busy_ratio, channel.recent_busy_ratio,
                                     channel.neighbor_total.busy_ratio}));
   }
-  return load;
+  if (load == 0) return 0;
+  return load + kTransportTuning.load_per_transit_second * compute_excess_transit_seconds();
+}
+
+double BranchAdmission::compute_excess_transit_seconds() const {
+  if (scheduler_.now() >= transit_sampled_at_ + kFeedLifetime) return 0;
+  return std::max(transit_seconds_ - to_seconds(kTransportTuning.max_loaded_transit_time), 0.0);
 }
 
 void BranchAdmission::delay_next_branch() {

@@ -15,17 +15,21 @@ namespace ridgecast {
 /// links a flow would add, the lower the load at which it is refused.
 class BranchAdmission {
  public:
-  /// `faces` are the node's backbone faces.
+  /// `faces` are the node's backbone faces. Nothing is refused for the first `grace_time`.
   BranchAdmission(const Scheduler& scheduler, Random& random, const RouteView& router,
-                  const ContentStore& store, std::vector<Face*> faces)
+                  const ContentStore& store, std::vector<Face*> faces, Duration grace_time = 0s)
       : scheduler_(scheduler),
         random_(random),
         router_(router),
         store_(store),
-        faces_(std::move(faces)) {}
+        faces_(std::move(faces)),
+        grace_end_(scheduler.now() + grace_time) {}
 
   /// Returns false if the waiters of `entry`, whose merged terms are `terms`, must be refused.
   bool try_admit_request(PendingEntry& entry, const RequestTerms& terms);
+
+  /// See LivePath::is_overloaded.
+  bool is_overloaded() const;
 
  private:
   /// Returns true if the request continues a flow that this pole or another has admitted.
@@ -35,8 +39,11 @@ class BranchAdmission {
   bool should_end_flow(const PendingEntry& entry, const RequestTerms& terms) const;
   bool try_admit_branch(const Stream& stream, bool is_playback);
   void record_feed(const Stream& stream);
+  void record_transit_time(const LivePath& path);
+  double compute_excess_transit_seconds() const;
   void detect_overload();
-  /// Returns the busy ratio of the least loaded face, as far as base layers can explain it.
+  /// Returns the busy ratio of the least loaded face, as far as base layers can explain it, with a
+  /// surcharge for late feeds.
   double measure_base_load() const;
   void delay_next_branch();
 
@@ -47,6 +54,11 @@ class BranchAdmission {
   std::vector<Face*> faces_;
   /// By the name of a feed: the version that was last requested for playback, and when.
   std::map<ndn::Name, std::pair<StreamId, TimePoint>> admitted_feeds_;
+  TimePoint grace_end_;
+  /// The moving average of the requested feeds' transit times, and the time of its latest sample.
+  double transit_seconds_ = 0;
+  TimePoint transit_sampled_at_;
+  TimePoint warned_at_ = TimePoint::min();
   TimePoint overloaded_at_ = TimePoint::min();
   /// When the backbone last had no room even for a branch of one link.
   TimePoint full_at_ = TimePoint::min();

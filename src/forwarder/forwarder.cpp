@@ -173,7 +173,9 @@ class Forwarder final : public SegmentTransport {
 
   LivePath get_live_path(StreamId stream) const override {
     const StreamState* state = streams_.find_state(stream);
-    return state != nullptr ? (is_phone_ ? state->pole_path : state->path) : LivePath{};
+    LivePath path = state != nullptr ? (is_phone_ ? state->pole_path : state->path) : LivePath{};
+    path.is_overloaded = branch_admission_.is_overloaded();
+    return path;
   }
 
   Buffer read_cached_packet(const PacketName& name) override {
@@ -444,6 +446,10 @@ class Forwarder final : public SegmentTransport {
       return requester_.update_request(entry, terms);
     }
     environment_.counters.increment("drop.backbone_full");
+    for (const auto& face : faces_) {
+      if (face->scheduler.get_face().is_contended_backbone())
+        face->scheduler.on_base_layer_refused();
+    }
     for (Waiter& waiter : entry.waiters) {
       if (!entry.is_satisfied(waiter.terms)) waiter.failure = ErrorCode::congestion;
     }
@@ -607,8 +613,9 @@ class Forwarder final : public SegmentTransport {
   std::unique_ptr<UpstreamSelector> selector_ = create_selector();
   SpeculationGate speculation_gate_{environment_.scheduler, *this};
   PhoneFetchLimiter fetch_limiter_;
-  BranchAdmission branch_admission_{environment_.scheduler, environment_.random, node_.router,
-                                    store_, list_admission_faces()};
+  BranchAdmission branch_admission_{environment_.scheduler, environment_.random,
+                                    node_.router,           store_,
+                                    list_admission_faces(), kTransportTuning.restart_grace_time};
   PendingTable table_{environment_.scheduler, service_timer_, store_, streams_,
                       node_.config.pending_limit};
   OverheardFrames overheard_{environment_.scheduler, node_.link,

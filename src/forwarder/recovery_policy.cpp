@@ -74,6 +74,12 @@ void RecoveryPolicy::send_request(PendingEntry& entry, BlockRequest request, uns
   request.sequence = entry.recovery.record_request(now);
   face_.send_message(entry.upstream.neighbor->address, MessageType::block_request,
                      encode_block_request(request));
+  if (request.needs_no_status) {
+    entry.recovery.record_status({.sequence = request.sequence}, false, now);
+    entry.recovery.record_reply();
+    entry.upstream.retry_at = compute_repair_time(entry);
+    return;
+  }
   feedback_.expect_reply(*entry.upstream.neighbor);
   entry.upstream.retry_at = compute_retry_time(entry);
 }

@@ -25,6 +25,8 @@ class RecoveryState {
   void record_capture() { has_overheard_ = true; }
   /// Records that the neighbour has sent `layer` to another node, for this one to capture.
   void record_shared_layer(unsigned layer, TimePoint now);
+  /// Records a request for the rest of `block`. Returns true if the previous one was for it too.
+  bool record_repair(std::uint8_t block);
   /// Records a status or data. Returns true if a request was unanswered until now.
   bool record_reply();
   /// Returns the number of corrupt frames so far, saturated at 255.
@@ -79,6 +81,7 @@ class RecoveryState {
   std::uint8_t corrupt_count_ = 0;
   std::uint8_t started_layer_count_ = 0;
   std::uint8_t shared_layer_count_ = 0;
+  std::optional<std::uint8_t> repaired_block_;
   bool has_overheard_ = false;
   bool is_group_member_ = false;
   bool has_status_ = false;

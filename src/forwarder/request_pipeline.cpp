@@ -82,6 +82,9 @@ std::optional<ErrorCode> RequestPipeline::on_request(LinkAddress sender, bool is
   const bool is_paused = environment_.now() < scheduler_.get_face().get_pause().get_end();
   if (is_answered_by_data(delivery, request) || is_prompt_repair(delivery, request, is_paused)) {
     delivery.reported_ceiling = delivery.get_ceiling();
+  } else if (request.needs_no_status && !is_phone) {
+    // With the segment here, on_delivery_updated() sends the ceiling in the same aggregate.
+    if (delivery.get_entry().segment == nullptr) delivery.reported_ceiling = delivery.get_ceiling();
   } else {
     unicasts_.send_status(delivery);
   }

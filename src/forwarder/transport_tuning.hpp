@@ -32,6 +32,12 @@ struct TransportTuning {
   double max_contention_factor = 4;
   /// At `max_contention_factor`, a frame waits about this long in a driver, or between its retries.
   Duration max_contention_delay = 350ms;
+  /// The least queueing delay that is assumed for a layer that has not begun on a congested face,
+  /// and for the reply to a query of the live edge on a contended one. Both cross several hops.
+  Duration min_congested_delay = 600ms;
+  Duration min_edge_query_delay = 400ms;
+  /// A repeated request always asks for a status if its neighbour has been silent for longer.
+  Duration max_unconfirmed_silence = 2s;
   /// A neighbour that reports a higher busy ratio is holding back its enhancement layers.
   double saturated_neighbor_busy_ratio = 0.92;
   /// How many times longer a layer can be queued upstream before it begins.
@@ -83,10 +89,26 @@ struct TransportTuning {
 
   // Admission to the backbone; see BranchAdmission.
 
-  /// A backbone is overloaded if it stays this busy through a pause of one segment duration. Only
-  /// for `overload_memory` after that is anything refused.
+  /// A backbone is overloaded if it stays this busy through a pause of one segment duration, or
+  /// while pauses take `overload_pause_ratio` of the time. Only for `overload_memory` after that is
+  /// anything refused.
   double overload_busy_ratio = 0.8;
+  double overload_pause_ratio = 0.7;
   Duration overload_memory = 20s;
+  /// Nothing is refused for this long after a start, since the viewers who return were admitted.
+  Duration restart_grace_time = 14s;
+  /// One contention domain saturates at a lower busy ratio than overlapping ones. So each second by
+  /// which the feeds' mean transit time exceeds `max_loaded_transit_time` adds this to the load.
+  double load_per_transit_second = 0.15;
+  Duration max_loaded_transit_time = 600ms;
+  /// The weight of one segment in that mean.
+  double transit_time_gain = 0.15;
+  /// The edge of a site refuses nothing, but its feeds cross the centre. So a pole also counts as
+  /// overloaded for `warning_time` if its feeds are that late, while pauses take
+  /// `warning_pause_ratio` of the time on a channel that is busier than `min_warning_busy_ratio`.
+  Duration warning_time = 10s;
+  double warning_pause_ratio = 0.5;
+  double min_warning_busy_ratio = 0.3;
   /// Above this busy ratio, the poles with the most contenders get almost no turns.
   double max_base_busy_ratio = 0.85;
   /// Each doubling of the links that a branch adds lowers that limit by this much.

@@ -83,7 +83,8 @@ void UnicastDelivery::apply_request(const BlockRequest& request, TimePoint now) 
     // Unlike a packet, a repair symbol is of use to every neighbour that lacks a part of the block.
     const PacketMask all = get_full_mask(
         is_known ? segment->get_manifest()->blocks[block].packet_count : kMaxBlockPackets);
-    const bool is_coded = is_listener && (is_known || needs_manifest_) && (mask & all) != all;
+    const bool is_coded = is_listener && (is_known || needs_manifest_) && (mask & all) != all &&
+                          !(request.is_repeated_repair && missing.empty());
     if (is_known &&
         (block < segment->get_block_count(1) ? is_base_in_flight()
                                              : is_in_flight() && block >= first_in_flight_block_)) {

@@ -98,6 +98,12 @@ struct BlockRequest {
   /// and for each further one a segment duration later. With a zero `lifetime`, it cancels the
   /// sender's standing request, and the requests for all segments from this one up.
   std::optional<Duration> repeat_delay;
+  /// The sender assumes that the request is accepted, so only a refusal needs a status at once. It
+  /// counts only from a pole.
+  bool needs_no_status = false;
+  /// A repair has not completed the first block of `missing`. The sender may have captured the
+  /// receiver's next repair symbols from another neighbour, so it asks for that block's packets.
+  bool is_repeated_repair = false;
 
   /// Returns false if the request only asks again for lost packets.
   bool is_initial() const { return !has_manifest || sequence == 1; }

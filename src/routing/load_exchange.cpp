@@ -10,9 +10,13 @@ double compute_load_factor(const ChannelState& channel, double own_price) {
   const QueueState& queue = channel.unicast;
   const double utilization =
       std::min((queue.allocated_rate + queue.other_rate) * queue.service_seconds, 1.0);
+  const double idle_ratio = channel.contenders.can_be_many()
+                                ? 1 - std::min(channel.busy_ratio, ChannelState::kMaxBusyRatio)
+                                : 1;
   const double channel_factor = kTuning.idle_load_factor *
                                 std::pow(1 + price / kTuning.price_floor, kTuning.price_exponent) *
-                                std::exp(kTuning.busy_gain * channel.busy_ratio);
+                                std::exp(kTuning.busy_gain * channel.busy_ratio) *
+                                std::max(kTuning.min_relay_idle_ratio / idle_ratio, 1.0);
   return std::pow(channel_factor, channel.compute_locality()) *
          (1 + kTuning.utilization_weight * utilization * utilization);
 }

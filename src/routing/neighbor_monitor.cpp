@@ -62,7 +62,8 @@ void NeighborMonitor::expect_reply(Neighbor neighbor) {
   // On a busy channel, probes for every late reply would make the replies later still.
   const ChannelState& channel = link_.get_channel(neighbor.face);
   if (channel.contenders.can_be_many() &&
-      std::max(channel.busy_ratio, channel.recent_busy_ratio) > kMaxProbingBusyRatio &&
+      (channel.is_congested ||
+       std::max(channel.busy_ratio, channel.recent_busy_ratio) > kMaxProbingBusyRatio) &&
       environment_.now() <
           adjacency->last_heard_at + kTuning.missed_hello_limit * kTuning.hello_interval)
     return;

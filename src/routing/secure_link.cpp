@@ -59,10 +59,12 @@ void SecureLink::send_with_retries(Neighbor neighbor, ByteSpan records,
   Bytes message = seal_unicast(adjacency->session, kAcknowledgeFlag, records);
   transmit_message(neighbor, message, control_class);
   const bool is_point_to_point = link_.get_properties(neighbor.face).is_point_to_point;
-  const Duration timeout = is_point_to_point
-                               ? kTuning.round_trip_timeout
-                               : adjacency->estimator.get_reply_timeout() +
-                                     link_.get_channel(neighbor.face).compute_saturation_delay();
+  Duration timeout = is_point_to_point
+                         ? kTuning.round_trip_timeout
+                         : adjacency->estimator.get_reply_timeout() +
+                               link_.get_channel(neighbor.face).compute_saturation_delay();
+  if (link_.get_channel(neighbor.face).is_congested)
+    timeout = std::max(timeout, kTuning.min_congested_timeout);
   const TimePoint retransmit_at = environment_.now() + timeout;
   unacknowledged_[{neighbor, adjacency->session.sent_unicast_counter}] = {
       std::move(message), control_class, timeout, retransmit_at};

@@ -116,7 +116,7 @@ void StreamTrees::set_demand(StreamId stream, NodeId origin, double viewer_count
 void StreamTrees::append_offers(Bytes& records) {
   remove_unused_trees();
   std::vector<std::pair<TreeKey, Offer>> offers;
-  for (const auto& [key, tree] : trees_) {
+  for (auto& [key, tree] : trees_) {
     if (const auto offer = compute_offer(key.first, tree)) offers.emplace_back(key, *offer);
   }
 
@@ -135,7 +135,7 @@ void StreamTrees::append_offers(Bytes& records) {
     write_path(writer, offer.path);
     writer.write_integer(offer.parent);
     writer.write_var_number(offer.transit_penalty);
-    writer.write_integer<std::uint8_t>((is_listener_ ? kListenerFlag : 0) |
+    writer.write_integer<std::uint8_t>((offer.is_listener ? kListenerFlag : 0) |
                                        count_listeners(trees_.at(key)));
   }
   append_record(records, RecordType::tree_offers, value);
@@ -205,11 +205,25 @@ std::vector<StreamTrees::Option> StreamTrees::list_options(
   for (Option& option : options) {
     const PathEstimate estimate =
         evaluate_path(option.path, current_path, tree.viewer_count, parent ? tree.layer_count : 0);
-    const double locality = link_.get_channel(option.adjacency->neighbor.face).compute_locality();
+    const ChannelState& channel = link_.get_channel(option.adjacency->neighbor.face);
+    const double locality = channel.compute_locality();
     option.score = estimate.added_cost -
                    locality * kTuning.shared_rate_value * link_cost * estimate.shared_rate;
+    if (is_listener_ && channel.contenders.can_be_many()) {
+      option.score -= link_cost * estimate_relative_rate(tree.viewer_count) *
+                      evaluate_candidates(tree, option, parent != nullptr);
+    }
   }
   return options;
+}
+
+double StreamTrees::evaluate_candidates(const Tree& tree, const Option& option, bool has_parent) {
+  if (option.path.size() < 2) return 0;
+  const bool is_counted = option.adjacency->neighbor == tree.offered_parent;
+  const double count = std::max(
+      option.path[1].candidate_count - (is_counted ? 1 - kTuning.own_candidate_weight : 0), 0.0);
+  return kTuning.candidate_value / (has_parent ? 2 : 1) * count /
+         (count + kTuning.half_value_candidate_count);
 }
 
 const StreamTrees::Option* StreamTrees::find_parent(const Tree& tree,
@@ -227,8 +241,7 @@ const StreamTrees::Option& StreamTrees::find_cheapest(std::span<const Option> op
   });
 }
 
-std::optional<StreamTrees::Offer> StreamTrees::compute_offer(NodeId origin,
-                                                             const Tree& tree) const {
+std::optional<StreamTrees::Offer> StreamTrees::compute_offer(NodeId origin, Tree& tree) const {
   const TimePoint now = environment_.now();
   // The origin's own offer lets even the first viewer choose a path by measured loss.
   if (origin == table_.get_local_id() && now < tree.carried_until) return Offer{};
@@ -237,16 +250,22 @@ std::optional<StreamTrees::Offer> StreamTrees::compute_offer(NodeId origin,
   const auto options = list_options(tree, table_.list_successors(*route, {}));
   const Option* parent = find_parent(tree, options);
   const Cost penalty = table_.get_transit_penalty(route->next_hop->estimator.get_loaded_cost());
-  if (!parent) {
-    const Option& best = find_cheapest(options);
-    return best.has_offer ? std::optional(Offer{best.path, 0, penalty}) : std::nullopt;
-  }
-  Offer offer{parent->path, to_short_id(parent->adjacency->get_id()), penalty};
+  const Option& chosen = parent ? *parent : find_cheapest(options);
+  tree.offered_parent.reset();
+  if (!parent && !chosen.has_offer) return std::nullopt;
+  tree.offered_parent = chosen.adjacency->neighbor;
+  Offer offer{chosen.path, to_short_id(chosen.adjacency->get_id()), penalty};
   TreeHop& hop = offer.path.front();
+  hop.candidate_count = std::min<std::ptrdiff_t>(
+      std::ranges::count_if(tree.offers,
+                            [&](const auto& item) { return item.second.parent == hop.receiver; }),
+      TreeHop::kMaxCandidateCount);
+  if (!parent) return offer;
+  offer.is_listener = is_listener_;
   // A child with two radios sends its offer on both.
   boost::container::flat_set<ShortId> children;
   for (const auto& [neighbor, other] : tree.offers) {
-    if (other.parent == hop.receiver && !other.path.empty())
+    if (other.parent == hop.receiver && !other.path.empty() && other.path.front().is_carried)
       children.insert(other.path.front().receiver);
   }
   hop.is_carried = true;

@@ -38,11 +38,11 @@ class StreamTrees {
   struct Offer {
     /// The path that the sender has, or would take.
     TreePath path;
-    /// The sender's parent, while the sender carries the stream.
+    /// The parent that the sender has, or would choose.
     ShortId parent = 0;
     /// See RouteTable::get_transit_penalty().
     Cost transit_penalty = 0;
-    /// The sender captures what its parent sends to other children.
+    /// The sender carries the stream, and captures what its parent sends to other children.
     bool is_listener = false;
     /// How many of the sender's children do so.
     std::uint8_t listener_count = 0;
@@ -50,6 +50,8 @@ class StreamTrees {
   struct Tree {
     boost::container::flat_map<Neighbor, Offer> offers;
     std::optional<Neighbor> parent;
+    /// The parent that this node's latest offer has named.
+    std::optional<Neighbor> offered_parent;
     std::optional<TimePoint> change_parent_at;
     double viewer_count = 0;
     std::uint8_t layer_count = 0;
@@ -74,7 +76,10 @@ class StreamTrees {
   std::vector<Option> list_options(const Tree& tree, std::span<const Candidate> successors) const;
   const Option* find_parent(const Tree& tree, std::span<const Option> options) const;
   static const Option& find_cheapest(std::span<const Option> options);
-  std::optional<Offer> compute_offer(NodeId origin, const Tree& tree) const;
+  /// Returns how many links the other candidates of the successor of `option` are worth.
+  static double evaluate_candidates(const Tree& tree, const Option& option, bool has_parent);
+  /// Also sets `offered_parent` of `tree`.
+  std::optional<Offer> compute_offer(NodeId origin, Tree& tree) const;
   std::uint8_t count_listeners(const Tree& tree) const;
   void remove_unused_trees();
 

@@ -13,6 +13,8 @@ ShortId to_short_id(NodeId id);
 
 /// One link of a path from a stream's origin.
 struct TreeHop {
+  static constexpr std::uint8_t kMaxCandidateCount = 7;
+
   ShortId receiver = 0;
   /// The link is part of the tree.
   bool is_carried = false;
@@ -24,6 +26,8 @@ struct TreeHop {
   float viewer_count = 0;
   /// The layers that the link carries, or 0 if unknown.
   std::uint8_t layer_count = 0;
+  /// How many neighbours have the receiver as their parent, or would choose it for a first viewer.
+  std::uint8_t candidate_count = 0;
 };
 
 /// The hops from a node towards the origin. In a full path, the last stands for all further ones.

@@ -67,6 +67,8 @@ struct Tuning {
   /// because slow links have long queues.
   Duration reply_timeout = 70ms;
   unsigned reply_frame_count = 400;
+  /// The least wait for an acknowledgement on a congested face, whose drivers queue for that long.
+  Duration min_congested_timeout = 1s;
   /// Below this idle ratio of the channel, a probe's timeout grows with the inverse of that ratio,
   /// as the wait for the channel does.
   double min_idle_ratio = 0.3;
@@ -149,6 +151,14 @@ struct Tuning {
   /// A node that captures pays a share of a link that falls, with the square of the parent's
   /// listeners, to this one. It also replaces its parent for a saving of this many links.
   double min_listener_share = 0.2;
+  /// With overhearing, a tree costs one transmission for each parent. So among many contenders, a
+  /// neighbour that N other nodes have chosen, or would choose, is preferred by N / (N +
+  /// `half_value_candidate_count`) times this many links, and by half as many once the node has a
+  /// parent.
+  double candidate_value = 4;
+  double half_value_candidate_count = 4;
+  /// A node counts as this much of a candidate of its own choice, which keeps that stable.
+  double own_candidate_weight = 0.3;
   /// A link's rate grows with this power of its viewers, so one trunk costs less than two.
   double rate_exponent = 0.25;
   /// Each hop also counts this share of an unshared link. It limits a path's length, and with it
@@ -164,6 +174,9 @@ struct Tuning {
   double price_floor = 15;
   double price_exponent = 0.3;
   double busy_gain = 2;
+  /// Backoffs advance only in idle time, so with many contenders and below this idle ratio, the
+  /// factor also grows with the inverse of that ratio.
+  double min_relay_idle_ratio = 0.25;
   double utilization_weight = 1.5;
 
   // The holder search.

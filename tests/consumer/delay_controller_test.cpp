@@ -16,6 +16,14 @@ TEST(DelayControllerTest, AnIdleSiteKeepsOnlyWhatTheLossOfAPoleTakes) {
   EXPECT_EQ(compute_delay(kIdleConditions), 3550ms);
 }
 
+TEST(DelayControllerTest, AnOverloadedBackboneTakesTheLongestDelayButNoOldFirstSegment) {
+  DeliveryConditions conditions = kIdleConditions;
+  conditions.is_backbone_overloaded = true;
+  const PlayoutTarget target = DelayController().compute_target(conditions, std::nullopt, {});
+  EXPECT_EQ(target.delay, PlayoutTarget::kMaxDelay);
+  EXPECT_EQ(target.min_delay, 5200ms);
+}
+
 TEST(DelayControllerTest, PartsShortenTheDelayOnlyOnAnIdleRadio) {
   DeliveryConditions conditions = kIdleConditions;
   conditions.max_part_count = 4;

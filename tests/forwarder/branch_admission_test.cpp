@@ -126,12 +126,60 @@ TEST_F(BranchAdmissionTest, ChannelThatEnhancementLayersFillRefusesNobody) {
   EXPECT_TRUE(try_admit(0));
 }
 
-TEST_F(BranchAdmissionTest, PausesShorterThanASegmentRefuseNobody) {
+TEST_F(BranchAdmissionTest, PausesShorterThanASegmentRefuseNobodyUntilTheyTakeMostOfTheTime) {
   for (SegmentNumber number = 0; number < 9; number += 3) {
-    run_busy_for(500ms, 0.92, /*is_paused=*/false);
+    run_busy_for(1500ms, 0.92, /*is_paused=*/false);
     run_busy_for(1500ms, 0.92);
     EXPECT_TRUE(try_admit(number));
   }
+  for (int index = 0; index < 2; ++index) {
+    run_busy_for(500ms, 0.92, /*is_paused=*/false);
+    run_busy_for(1500ms, 0.92);
+  }
+  EXPECT_FALSE(try_admit(9));
+}
+
+TEST_F(BranchAdmissionTest, LateFeedsLowerTheBusyRatioAtWhichBranchesAreRefused) {
+  use_live_feed();
+  streams.acquire_state(stream, scheduler.now()).path.transit_time = 2s;
+  for (SegmentNumber number = 0; number < 20; ++number) EXPECT_TRUE(try_admit(number));
+  run_busy_for(3s, 0.78);
+  auto other_feed = std::make_shared<Stream>(*stream);
+  other_feed->id = StreamId{2};
+  other_feed->name = *ndn::Name::parse_uri("/site/other");
+  stream = other_feed;
+  EXPECT_FALSE(try_admit(kAnySegment, {}));
+  run_busy_for(5s, 0.78);
+  EXPECT_TRUE(try_admit(kAnySegment, {})) << "no late feed has been requested for 8 s";
+}
+
+TEST_F(BranchAdmissionTest, IdlerPoleCountsAsOverloadedOnlyWhileItsFeedsAreLateInPauses) {
+  use_live_feed();
+  SegmentNumber number = 0;
+  const auto is_overloaded_after = [&](Duration transit_time, bool is_paused) {
+    streams.acquire_state(stream, scheduler.now()).path.transit_time = transit_time;
+    for (int index = 0; index < 12; ++index) {
+      run_busy_for(2s, 0.45, is_paused);
+      EXPECT_TRUE(try_admit(number++));
+    }
+    return admission.is_overloaded();
+  };
+  EXPECT_FALSE(is_overloaded_after(300ms, /*is_paused=*/true));
+  EXPECT_TRUE(is_overloaded_after(1500ms, /*is_paused=*/true));
+  EXPECT_FALSE(is_overloaded_after(1500ms, /*is_paused=*/false));
+}
+
+TEST_F(BranchAdmissionTest, RestartedPoleRefusesNobodyAtFirst) {
+  BranchAdmission restarted(scheduler, site.random, *this, store, {&face}, 5s);
+  const auto try_admit_segment = [&](SegmentNumber number) {
+    const LocalFetch fetch(environment, table, {.stream = stream, .segment = number},
+                           [](const auto&) {});
+    return restarted.try_admit_request(fetch.get_entry(), {.playback_layer_count = 1});
+  };
+  run_busy_for(3s, 0.92);
+  EXPECT_TRUE(try_admit_segment(0));
+  run_busy_for(3s, 0.92);
+  EXPECT_FALSE(try_admit_segment(3));
 }
 
 TEST_F(BranchAdmissionTest, ChannelWithFewContendersRefusesNobody) {

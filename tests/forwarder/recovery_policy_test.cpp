@@ -70,6 +70,43 @@ TEST_F(RecoveryPolicyTest, OnlyAPhoneOmitsTheRequestForAnAnnouncedBroadcast) {
   EXPECT_EQ(entry.get_ceiling(), 2);
 }
 
+TEST_F(RecoveryPolicyTest, CongestedPoleNeedsAStatusOnlyFromASilentNeighbor) {
+  face.get_estimator().set_contenders({.max_count = 72});
+  const auto send_request = [&] {
+    backbone.send_request(entry, create_request(0), 1);
+    run_for(1ms);
+    return requests.back().second;
+  };
+  EXPECT_FALSE(send_request().needs_no_status);
+  for (int sample = 0; sample < 25; ++sample) {
+    face.get_pause().extend_pause(1s, scheduler.now());
+    run_blocked_for(100ms);
+    radio.statistics.sampled_at = scheduler.now();
+    radio.statistics.busy_time += 80ms;
+    face.get_channel();
+  }
+  EXPECT_FALSE(send_request().needs_no_status);
+  EXPECT_TRUE(entry.recovery.is_unanswered());
+  face.record_reception(neighbor.address, {});
+  EXPECT_TRUE(send_request().needs_no_status);
+  EXPECT_FALSE(entry.recovery.is_unanswered());
+  EXPECT_GT(entry.upstream.retry_at, scheduler.now() + 500ms);
+  EXPECT_LT(entry.upstream.retry_at, scheduler.now() + 3s);
+}
+
+TEST_F(RecoveryPolicyTest, OnlyTheSecondRepairOfABlockAsksForItsPackets) {
+  const Segment segment = create_segment(0);
+  CachedSegment& cached = store.insert_manifest(*stream, segment.manifest);
+  table.set_segment(entry, cached);
+  store.insert_packet(cached, 0, 0, segment.layers[0][0]);
+  entry.is_listener = true;
+  for (int index = 0; index < 2; ++index) {
+    backbone.send_request(entry, create_request(0), 1);
+    run_for(1ms);
+    EXPECT_EQ(requests.back().second.is_repeated_repair, index > 0);
+  }
+}
+
 TEST_F(RecoveryPolicyTest, DataFromAnotherNeighborAnswersNoRequest) {
   backbone.send_request(entry, create_request(0), 1);
   EXPECT_FALSE(

@@ -35,6 +35,17 @@ TEST_F(RequestPipelineTest, MergesRequestsIntoOneEntryAndCancelsEach) {
   EXPECT_EQ(table.find_entry({stream->id, 0})->waiters.size(), 1);
 }
 
+TEST_F(RequestPipelineTest, OnlyAPoleCanDoWithoutAStatus) {
+  BlockRequest request = create_request(0);
+  request.needs_no_status = true;
+  EXPECT_FALSE(pipeline.on_request(LinkAddress{1}, /*is_phone=*/false, request));
+  run_for(5ms);
+  EXPECT_THAT(statuses, testing::IsEmpty());
+  EXPECT_FALSE(send_request(2, request));
+  run_for(5ms);
+  EXPECT_EQ(statuses.size(), 1);
+}
+
 TEST_F(RequestPipelineTest, RefusesAWithdrawnStreamWithoutPendingState) {
   lookup_result = tl::unexpected(ErrorCode::withdrawn);
   EXPECT_EQ(send_request(1, create_request(0)), ErrorCode::withdrawn);

@@ -42,6 +42,20 @@ TEST_F(UnicastQueueTest, WithManyContendersACrowdsBaseLayerPrecedesALoneViewers)
   EXPECT_EQ(symbols.back().destination, LinkAddress{1});
 }
 
+TEST_F(UnicastQueueTest, RepeatedRepairGetsPacketsInPlaceOfRepairSymbols) {
+  BlockRequest request = create_request(0, 1);
+  request.has_manifest = request.is_listener = true;
+  request.missing = {{0, PacketMask{1} << 5}};
+  add_delivery(queue, 1, request);
+  run_for(10ms);
+  request.is_repeated_repair = true;
+  add_delivery(queue, 2, request);
+  run_for(10ms);
+  ASSERT_EQ(symbols.size(), 2);
+  EXPECT_GE(symbols[0].symbol, symbols[0].packet_count);
+  EXPECT_EQ(symbols[1].symbol, 5);
+}
+
 TEST_F(UnicastQueueTest, RisingBidDoesNotReorderTheSegmentsOfOneFlow) {
   cache_segment(1);
   BlockRequest later = create_request(1);

@@ -49,6 +49,30 @@ TEST_F(StreamTreesTest, TreeIsSmallerThanShortestPathsAndThenStable) {
   EXPECT_LE(late_change_count, 3 * kAudienceCount);
 }
 
+TEST_F(StreamTreesTest, ListenersThatJoinAtOnceShareFewParents) {
+  constexpr std::uint64_t kStreamCount = 8;
+  for (RouterNode& node : mesh.nodes) node.channel.contenders.max_count = 72;
+  const auto count_first_parents = [&](bool is_listener) {
+    for (RouterNode& node : mesh.nodes) node.get_router().set_listener(is_listener);
+    for (int second = 0; second < 20; ++second) {
+      for (std::uint64_t index = 0; index < kStreamCount; ++index)
+        mesh.nodes.back().get_router().mark_stream_carried(StreamId{index}, tree.origin);
+      mesh.run_for(1s);
+    }
+    std::set<std::pair<std::uint64_t, LinkAddress>> parents;
+    for (std::uint64_t index = 0; index < kStreamCount; ++index) {
+      for (std::size_t pole = 0; pole < kPoleCount; ++pole) {
+        Router& router = mesh.nodes[pole].get_router();
+        parents.emplace(index,
+                        router.select_next_hop(tree.origin, StreamId{index}, {}).value().address);
+      }
+    }
+    return static_cast<double>(parents.size());
+  };
+  const double unicast_parent_count = count_first_parents(false);
+  EXPECT_LT(count_first_parents(true), 0.8 * unicast_parent_count);
+}
+
 TEST_F(StreamTreesTest, ExcludedParentIsReplacedForLaterSegments) {
   Router& router = mesh.nodes[55].get_router();
   const Neighbor parent = router.select_next_hop(tree.origin, kStream, {}).value();

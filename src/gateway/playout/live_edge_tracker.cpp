@@ -64,6 +64,16 @@ OperationHandle LiveEdgeTracker::find_live_edge(const StreamPtr& stream,
   return waiter;
 }
 
+std::optional<SegmentNumber> LiveEdgeTracker::find_edge_in_interval(StreamId stream,
+                                                                    SegmentNumber interval) const {
+  const auto found = feeds_.find(stream);
+  if (found == feeds_.end()) return std::nullopt;
+  const Feed& feed = *found->second;
+  const SegmentNumber later_count = interval - 1 - feed.edge.value_or(0) % interval;
+  return environment_.now() < feed.fresh_until + later_count * kSegmentDuration ? feed.edge
+                                                                                : std::nullopt;
+}
+
 void LiveEdgeTracker::record_arrival(SegmentKey key, std::optional<TimePoint> published_at) {
   const auto found = feeds_.find(key.stream);
   if (found == feeds_.end()) return;

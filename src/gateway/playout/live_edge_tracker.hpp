@@ -16,6 +16,9 @@ class LiveEdgeTracker {
   /// Finds the newest published segment. The handle must not outlive this tracker.
   [[nodiscard]] OperationHandle find_live_edge(const StreamPtr& stream,
                                                Callback<SegmentNumber> on_done);
+  /// Returns a known segment that has no multiple of `interval` between it and the live edge, if
+  /// that takes no query.
+  std::optional<SegmentNumber> find_edge_in_interval(StreamId stream, SegmentNumber interval) const;
   /// Reports that the base layer of `key` has arrived.
   void record_arrival(SegmentKey key, std::optional<TimePoint> published_at);
   /// Reports that all the fetched layers of one segment arrived `elapsed` after its publication.

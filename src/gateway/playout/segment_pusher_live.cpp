@@ -32,7 +32,8 @@ void SegmentPusher::update_target() {
        .load = client_ ? context_.cell->forecast_load() : 0,
        .roam_time = get_roam_time(),
        .has_fallback = can_send_fallback(),
-       .max_part_count = get_max_part_count()},
+       .max_part_count = get_max_part_count(),
+       .is_backbone_overloaded = path.is_overloaded},
       is_following_live() && cursor_.has_started() ? std::optional(compute_live_delay())
                                                    : std::nullopt,
       now()));
@@ -112,9 +113,12 @@ SegmentNumber SegmentPusher::skip_uncached_segments(const LiveFeed& feed, Segmen
   // A page can hold a newer segment until it is old enough, but only for kMaxStartTime.
   const TimePoint max_capture_time =
       now() + from_milliseconds(player::kMaxStartTime) - cursor_.get_target().min_delay;
+  // A page that resumes has no such limit.
+  const bool is_resuming_in_overload =
+      cursor_.has_position() && context_.transport.get_live_path(stream_->id).is_overloaded;
   while (segment < edge && segment != predicted_segment_ &&
          (cursor_.get_target().min_delay < kTuning.max_edge_start_delay ||
-          feed.get_capture_time(segment + 1) <= max_capture_time) &&
+          is_resuming_in_overload || feed.get_capture_time(segment + 1) <= max_capture_time) &&
          context_.transport.get_cached_layer_count({stream_->id, segment}) == 0)
     ++segment;
   return segment;

@@ -26,10 +26,13 @@ OperationHandle fetch_thumbnail_segment(Consumer& consumer, const Directory& dir
         {.stream = stream, .segment = segment, .layer_count = 1, .purpose = Purpose::transfer},
         on_done);
   };
-  if (stream->is_running_feed()) {
-    operation->edge_query = live_edges.find_live_edge(stream, std::move(fetch_base_layer));
-  } else {
+  if (!stream->is_running_feed()) {
     fetch_base_layer(directory.get_playback_start(*stream));
+  } else if (const auto edge =
+                 live_edges.find_edge_in_interval(stream->id, kTuning.thumbnail_interval)) {
+    fetch_base_layer(*edge);
+  } else {
+    operation->edge_query = live_edges.find_live_edge(stream, std::move(fetch_base_layer));
   }
   return operation;
 }

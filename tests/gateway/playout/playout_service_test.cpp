@@ -206,6 +206,24 @@ TEST_F(PlayoutServiceTest, ALiveThumbnailIsABaseLayerThatAllGatewaysShare) {
   EXPECT_EQ(request.purpose, Purpose::transfer);
 }
 
+TEST_F(PlayoutServiceTest, ALiveThumbnailQueriesTheEdgeOnlyOnceItsSegmentMayHaveChanged) {
+  stream->kind = StreamKind::live;
+  const auto fetch_thumbnail = [&] {
+    operations.push_back(fetch_thumbnail_segment(consumer, mesh.get_node(0).get_directory(),
+                                                 service.get_live_edges(), stream,
+                                                 [](const Result<Segment>&) {}));
+  };
+  fetch_thumbnail();
+  consumer.edge_queries.at(0)(3 * kTuning.thumbnail_interval - 5);
+  run_for(9s);
+  fetch_thumbnail();
+  EXPECT_EQ(consumer.edge_queries.size(), 1);
+  EXPECT_EQ(consumer.fetches.at(1).request.segment, 2 * kTuning.thumbnail_interval);
+  run_for(1s);
+  fetch_thumbnail();
+  EXPECT_EQ(consumer.edge_queries.size(), 2);
+}
+
 TEST_F(PlayoutServiceTest, RequestsTheNextSegmentsWhileAnUrgentOneIsSlow) {
   request_segment({.segment = 3});
   run_for(400ms);
