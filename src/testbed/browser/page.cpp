@@ -136,8 +136,12 @@ gateway::Subscription Page::create_subscription(int next_segment) const {
                                      .accepts_fallback = true,
                                      .has_played_parts = session_->has_played_parts};
   if (session_->stream && next_segment != player::kDefaultSegment) {
-    subscription.name = session_->stream->versioned_name;
-    subscription.revision = session_->stream->revision;
+    // As in the shipped page, another version applies only from its first segment.
+    const StreamPtr& buffered = session_->buffered_stream;
+    const Stream& stream =
+        buffered && buffered->id != session_->stream->id ? *buffered : *session_->stream;
+    subscription.name = stream.versioned_name;
+    subscription.revision = stream.revision;
     subscription.has_played_live = session_->has_played_live;
   }
   if (const auto id = stream_ids_.find(session_->name); id != stream_ids_.end())
@@ -238,6 +242,7 @@ void Page::buffer_segment(SegmentNumber number, const MessageBody& body, bool is
                      static_cast<int>(playback.slice.end_quarter));
   Session& session = *session_;
   session.received_layer_count = body.layer_count;
+  session.buffered_stream = session.stream;
   if (!session.held_segments)
     return session.observer.on_segment_loaded(session.stream, number, body, playback);
   session.held_segments->emplace_back([&session, stream = session.stream, number, body, playback] {

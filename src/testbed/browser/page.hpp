@@ -47,6 +47,8 @@ class Page {
     MessageBody fallback;
     /// The segments that wait for playback to start; absent afterwards.
     std::optional<std::vector<std::function<void()>>> held_segments{std::in_place};
+    /// The version of the latest segment, to which the page's position belongs.
+    StreamPtr buffered_stream{};
   };
 
   void run_policy();
