@@ -134,3 +134,14 @@ No effect exceeds twice its uncertainty, and the best run has 1,007 kbps. Most g
 ## The baseline and the real gateway
 
 `cdn` has the same radio settings, initial window, response queue and steering: on front-row x 0.6 it sent 6,163 requests to move and made 158 disassociations. `bench/roofline.py` already counts overhearing.
+
+`bench/gateway/measure_last_hop.py crowd` has a real daemon behind 74 Mbit/s, which carries about 330 thinned base layers, with 400 pages and three Chromiums. It ran on six cores of a shared host.
+
+| code, seed | pages that play | frozen for over 1% | `admitted_good_ratio` | Chromium's stalls | % of a core: mean, peak |
+| --- | --- | --- | --- | --- | --- |
+| eee607fb, 2402 | 335 | 0 | 0.983 | 0 | 7, 12 |
+| the same again | 336 | 0 | 0.924 | 0 | 9, 13 |
+| 6fae7dc6 (not in the product), 2401 | 336 | 0 | 1.000 | 1 | 8, 11 |
+
+The ratio misses 0.99 although no page froze. In the second run, 23 pages that tapped as the pole filled were refused, and then started within 1.9 s on a retry, so they count as admitted and not good.
+The first run has no timelines, but no frozen or late page either. I did not trace which reserve refused them.
