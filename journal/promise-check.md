@@ -525,18 +525,22 @@ The first version had one relay process and feeds of about 1 Mbit/s each. That p
 | the count of three copies (older) | Softer than the promise once distant copies existed: it counted any stored copy. It now counts the custody ledger's |
 | b0e5b58b, readiness | Its test is sound, but the fix [had two gaps](bug-restarted-poles-serve-withdrawn-video.md), which gave wrong answers. Both are fixed |
 
-The checker now accepts `over_capacity` as an explicit refusal of an HLS segment, and as the reason for a page's stall in which it arrived. The earlier sites had no access radio, and so never gave it.
+The checker must accept `over_capacity`, which the earlier sites never gave. The first version excused any gap between two deliveries in which one arrived, in all three recorders. A review found that this hid a stall after a single refusal.
+A pole sends the error once, however long the refusal lasts, so the record cannot show refusals that keep coming. The checker now excuses 20 s of a stall only on a pole with an access radio, after the refusal, and if that radio carried
+ten segments for other viewers in those 20 s. With that rule, the records of seeds 4804, 4807 and 4809 have no new violation. Seed 4803 has one: a page waited for 54 s on a radio with room for about two viewers, one of
+which was admitted and waited for a silent camera. An admitted viewer keeps its share, so that is documented behaviour, but the rule was left as it is.
 
 ### Results before the last changes
 
 | recorder | seed | commit | faults | operations | segments compared | violations |
 | --- | --- | --- | --- | --- | --- | --- |
 | core | 4801 | db3282f8 | 19 | 6,130 | 4,559 | 0 |
-| radio | 4803 | db3282f8 | 61 | 17,701 | 13,466 | 0 |
+| radio | 4803 | db3282f8 | 61 | 17,701 | 13,466 | The refused page above |
 | radio | 4804 | db3282f8 with the readiness fix | 83 | 18,212 | 15,289 | 0 |
 | radio, 9 poles for 240 s, bursts of 200 requests | 4805 | e0193ebb | 41 | 8,244 | 5,544 | A pole in a partition served a withdrawn clip twice, which is a documented limit. Too short for a distant copy |
 | tunnels | 4806 | e0193ebb | 27 | 6,680 | 4,862 | An export on a phone whose only pole was dead lacked the newest version. It exited with 3 and `is_list_complete` false, so the answer was truthful |
 | radio, with up to seven faults at once | 4807 | the same, with two poles sharing a repair | 126 | 15,807 | 11,855 | The two defects below; three cases like the two above. A partition and a power loss of the site prevented any distant copy |
+| radio, for 360 s | 4809 | 370125d3 | 52 | 13,033 | 10,822 | Exports on a publisher whose key had expired, and which was thus cut off, lacked newer versions; the two that were inspected exited with 3 and `is_list_complete` false |
 
 The self-test planted 31 kinds of fault in the record of seed 4803, 14 of them for the new checks, and the checker found each.
 

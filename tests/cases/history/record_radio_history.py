@@ -265,6 +265,9 @@ class RadioChecker(CoreChecker):
         super().__init__(events)
         self.payloads = {event["digest"]: event for event in self.events["payload"]}
 
+    def has_access_radio(self, node):
+        return node in SLOW_POLES
+
     @functools.cache
     def list_credential_ends(self, device):
         """Returns the commands that may have ended the credential of `device`."""
@@ -500,6 +503,13 @@ def list_mutations():
         ("THINNED", lambda item: item["watch"].pop("accepts_thinned", None)),
     ]
     return [(label, "channel", bool, mutate) for label, mutate in fragment_mutations] + [
+        # Pages stay refused although their radio carries nothing.
+        (
+            "COR9",
+            "channel",
+            lambda item: item["node"] in SLOW_POLES,
+            lambda item: item.update(deliveries=[], errors=[[item["start"], "over_capacity"]]),
+        ),
         ("SEC1", "out_of_scope", bool, lambda item: item.update(status=0)),
         ("SEC1", "lost_announce", bool, lambda item: item.update(status=0)),
         ("CREW", "announce", bool, lambda item: item.update(error="unauthorized")),
