@@ -64,3 +64,22 @@ On real daemons at 3.4%, all 200 pages played and none froze, in three runs on a
 
 **It does not hold at every share.** At 2%, the stalls that I read were nearly all of viewers admitted in the first 10 s of the wave, before the controller's average of 3 s has closed admission and its backlog has drained.
 At 1.7% the real benchmark's clients end with an error, before and after this change, so there is no figure. Pacing admissions from the first lowered ceiling is the next thing to try.
+
+## Another attempt at 2% of a core
+
+The same simulation, on seeds 1 to 3. Cells are sessions that play / that stall / that are good, of 150. ca6408ad has the variants. **None was kept.**
+
+| design | 1 feed, 2% | 8 feeds, 2% | 8 feeds, 3% | 8 feeds, 4.5% |
+| --- | --- | --- | --- | --- |
+| **as released** | 87-93 / 2-6 / 59-64 | 69-76 / 33-41 / 0-1 | 110-121 / 0-1 / 46-82 | 150 / 0 / 141-150 |
+| admissions are paced from when the level is below 1 | 84-95 / 0-15 / 26-55 | 67-75 / 14-26 / 3-16 | 112-125 / 0-2 / 43-47 | 150 / 0 / 75-144 |
+| that, with 0.4 of the growth | 86-94 / 15-41 / 18-27 | 61-68 / 10-24 / 1-6 | 109-121 / 0-4 / 13-27 | 150 / 0-1 / 32-99 |
+| admission stops at 45% behind, in place of 75% | 58-61 / 1-4 / 32-42 | 50-60 / 26-47 / 1-3 | 68-101 / 0-7 / 22-40 | 148-150 / 0 / 97-112 |
+| the capacity grows only while no buffer is low | 86-89 / 1-5 / 48-60 | 56-70 / 33-44 / 0-1 | 112-118 / 0-2 / 29-64 | 150 / 0 / 137-150 |
+| transfers yield below level 1, also with no browser | as released | 73-75 / 1-17 / 28-53 | 111-128 / 0-1 / 90-95 | 150 / 0-1 / 134-150 |
+
+- **Pacing, the step that the last section proposed, loses more good sessions than it saves,** because a refused page starts late. Even half as many viewers stall as often, so their number is not the cause.
+- With eight feeds the pole is already behind before the first page comes, from taking eight cameras' top layers into custody. In the paced run that I read, every stall began 6 to 11 s after the first tap, and none in the 39 s after that.
+  The last row confirms it: with no such backlog, most of the stalls go.
+- **What stands in the way** is the price of that row. A pole cannot know that viewers are about to come, so every pole that a download or a repair saturates would then slow to one segment in 5 s until its level has recovered,
+  which takes 5 s each time. That cost was not measured. The next step is to bound the transfers in flight by the time that the loop needs for them, so that they can stop within a second.
