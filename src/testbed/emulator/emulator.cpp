@@ -30,7 +30,6 @@ constexpr Duration kMaxFinalSilence = 2s;
 /// A longer interval between checks is a pause of the emulator or of its host.
 constexpr Duration kMaxSilenceStep = 200ms;
 constexpr Duration kLagPeriod = 5s;
-constexpr Duration kMaxRefreshLead = 4ms;
 
 /// Runs the faults, the history and the media on the calling thread. With real gateways, the
 /// backbone radios run on another.
@@ -241,21 +240,12 @@ void Emulation::run_to_end() {
   // The other threads wait for the locks that this one holds.
   std::optional<RealTimePriority> priority;
   if (backbone_) priority.emplace();
-  // The refresh of 30,000 phones stops the access radios for about 10 ms. It starts early by a
-  // third of that, so the frames before it share the lag with the notifications after it.
-  Duration refresh_lead{};
   while (!get_director().is_finished()) {
-    Duration end = media_.wait_for_tick(run_start_);
-    if (const Duration time = get_network().get_next_refresh_time(); end + refresh_lead >= time)
-      end = time;
-    end = std::min(end, get_next_control_time());
+    const Duration end = std::min(media_.wait_for_tick(run_start_), get_next_control_time());
     media_.run_until(end, collect_output());
     if (end < get_next_control_time()) continue;
     const bool is_refresh_due = end == get_network().get_next_refresh_time();
-    const TimePoint step_start = EventLoop::read_clock();
     run_control_step(std::exchange(history_.events, {}), media_);
-    if (is_refresh_due && backbone_)
-      refresh_lead = std::min((EventLoop::read_clock() - step_start) / 3, kMaxRefreshLead);
     // The step's associations have waited for all of it, and must not also wait for the statistics.
     media_.send_due_notifications();
     if (is_refresh_due && crowd_) crowd_->update_links();
