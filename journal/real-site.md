@@ -184,9 +184,9 @@ The release db3282f8 was far from valid. Runs of seed 21, one each, on three hos
   The host backs a page at its first use, which takes 11 µs, and a run uses 55 GB. Touching the heap in each daemon would hide its growth, so the benchmark touches the host's free memory and releases it as the run needs it.
 - **One kind of notification took the whole 1%.** Associations are 1% of all notifications. Each carries the time of its refresh, and that step took 7 ms on an idle core, nearly all in cache misses on 30,000 radios.
   The late ones were found by folding their times by 100 ms. Prefetching and sending at once cut the late associations after the start from 33,000 to 2,000 in 100 s, though on a better host.
-  While poles have no power the step also sorts all phones, and two thirds of a long run's late notifications were again in it. So it now starts early by a third of its length, which moves that much lag to the frames before it. Those count towards validity too.
+  While poles have no power the step also sorts all phones, and two thirds of a long run's late notifications were again in it. Starting the step early (717cf187, and the row with 6.3 ms) was **rejected:** it splits one stall between two directions that are judged separately, and so lowers the measure without shortening the stall. No other run here has it.
 - **With the lag valid, 1.3% of the sessions still stalled, and the cause was the harness.** 162 of 199 had not changed poles. Its queues had strict priority, from before [background became a second video queue](access-edca.md),
-  so segments in background waited for seconds behind 1.2 MB in best effort. With shared turns, 2 of 31 stalls were of phones that had not moved.
+  so segments in background waited for seconds behind 1.2 MB in best effort. With shared turns, 2 of 31 stalls were of phones that had not moved. **The good sessions of the earlier sections are therefore not comparable with those below.**
 - The namespace had inherited the host's BBR, whose pacing timers took 0.25 cores, and an initial window of 10. It now has a provisioned pole's TCP.
 - Not done: frames in shared memory, which would save up to 7% of the host but put the ring into every pole's RSS; and running sums in `ViewerTable`, whose scan is 4% of a pole.
 
