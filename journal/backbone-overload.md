@@ -255,3 +255,5 @@ overloaded-backbone is worse than before among the admitted. With each page at i
 
 With admission turned off and the waiting edge query, shortened runs of seed 1 gave open-festival 0.983, many-cameras 0.999 and festival-long-tail 0.923. The sweep of 100 generated sites, and the cases about partial jams,
 dropped base layers and the 10% margin, were not run again.
+
+[backbone-messages.md](backbone-messages.md) continues this, and traces the collapse of one contention domain.
