@@ -8,7 +8,7 @@ import time
 from harness.case import log_event, run_case
 from harness.sites.gateway import GatewaySite
 from harness.video import create_grey_video
-from harness.web_clients import parse_playlist
+from harness.web_clients import find_numbering_difference, parse_playlist
 
 FEED = "/h/live/main"
 
@@ -37,8 +37,7 @@ def detect_fault(checkout, is_control):
         follow_playlist(6)
         before, after = (parse_playlist(site.fetch_path(pole, path).body) for pole in ("p1", "p2"))
         log_event(before.uris[-1], after.uris[-1])
-        if abs(after.get_end_sequence() - before.get_end_sequence()) > 1:
-            return f"p1 lists up to {before.get_end_sequence()}, p2 to {after.get_end_sequence()}"
+        return find_numbering_difference(before, after)
 
 
 run_case(detect_fault)

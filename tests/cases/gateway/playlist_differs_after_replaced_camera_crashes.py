@@ -10,7 +10,7 @@ import time
 from harness.case import log_event, require_condition, run_case
 from harness.sites.gateway import GatewaySite
 from harness.video import create_grey_video
-from harness.web_clients import parse_playlist
+from harness.web_clients import find_numbering_difference, parse_playlist
 
 FEED = "/h/live/main"
 
@@ -45,11 +45,7 @@ def detect_fault(checkout, is_control):
         old, new = (parse_playlist(site.fetch_path(n, playlist_path).body) for n in ("p1", "p2"))
         log_event("p1:", old.get_end_sequence(), old.uris[-1])
         log_event("p2:", new.get_end_sequence(), new.uris[-1])
-        if abs(new.get_end_sequence() - old.get_end_sequence()) > 1:
-            return (
-                f"the live edge has media sequence number {old.get_end_sequence()} at p1 and"
-                f" {new.get_end_sequence()} at p2"
-            )
+        return find_numbering_difference(old, new)
 
 
 run_case(detect_fault)

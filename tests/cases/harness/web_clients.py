@@ -46,6 +46,28 @@ class Playlist:
     def get_end_sequence(self):
         return self.first_sequence + len(self.uris)
 
+    def get_live_edge(self):
+        """Returns the version and the segment number of the last URI."""
+        version, segment = re.search(r"/v=(\d+)/(\d+)\.m4s", self.uris[-1]).groups()
+        return int(version), int(segment)
+
+
+def find_numbering_difference(first, second):
+    """Describes how two live playlists differ by over one in their live edges or their numbering.
+
+    The two are compared apart, because a segment can be published between the two requests.
+    """
+    (first_version, first_edge), (second_version, second_edge) = (
+        playlist.get_live_edge() for playlist in (first, second)
+    )
+    edge_difference = second_edge - first_edge
+    shift = second.get_end_sequence() - first.get_end_sequence() - edge_difference
+    if first_version != second_version or abs(edge_difference) > 1 or abs(shift) > 1:
+        return " and ".join(
+            f"{playlist.uris[-1]} has number {playlist.get_end_sequence() - 1}"
+            for playlist in (first, second)
+        )
+
 
 def parse_playlist(body):
     text = body.decode()
