@@ -111,7 +111,7 @@ class CoreWorkload(record_history.Workload):
         with self.lock:
             if variant == "site_power_loss":
                 nodes, duration_s = [node for node in self.disks if node not in self.busy_nodes], 2
-            if self.busy_nodes & set(nodes) or not self.may_restart(nodes):
+            if not nodes or self.busy_nodes & set(nodes) or not self.may_restart(nodes):
                 return
             self.busy_nodes |= set(nodes)
         start_time, node = self.get_time(), nodes[0]
