@@ -11,6 +11,9 @@
 | narrow-channels | **0.907** among the admitted, 0.817 good | 0.97, 0.55 |
 | festival-large | 0.9994 good, **395 kbps, 6.4 s** | 0.99, 520, 5.5 |
 
+At 0b553110, on the unused seeds 10001 to 10003, x 1.8 **misses its target** with 0.988, 0.986 and 0.989. x 3 has 0.983, 0.980 and 0.986 among the admitted, and festival-large 0.995 to 0.997 good sessions at 352 to 364 kbps and 5.9 to 6.0 s.
+Commit and seeds both differ from the table's, and I did not separate their effects.
+
 None of the attempts below is in the product. Commit 3228ff8c has them behind environment variables, with the script of the price experiment; 63a763c1 has the EDCA variants, and 6fae7dc6 the later thinning.
 All figures are single runs of the code before the delay of long paths was removed.
 
