@@ -70,3 +70,32 @@ The benchmark's pole now overhears 1,800 foreign symbols a second; their filter 
 The kernel has 10 of the 16 points, about half of them delivery through the bridges. Even with no time in user space the pole would only reach the target, and the three changes together leave 13.4.
 The largest items in user space are the scans of `ResponseQueue::find_min_slack` (about 4%), `malloc` (3.5%), `FlowTable::compute_upstream_bids` and `StationLedger::has_departed` (1.2% each). None was changed.
 The next real gain is a long wake-up interval while no radio's queue waits for a refill. The arm64 check above was not repeated on the package.
+
+## A third attempt, and the package on arm64
+
+The earlier runs of 1cce79a were void because today's page cannot play at its gateway. With its own page's modules it runs. The host was busy, so only the ratio counts, and there is only one alternating pair.
+
+| `pole_load.py --capture-rate 0` | % of a core | of which kernel | good of 200 |
+| --- | --- | --- | --- |
+| 1cce79a; in brackets, a run half an hour earlier | 27.2 (26.1) | 13.9 (12.4) | 200 (200) |
+| df46c06d | **15.8** | 9.8 | 197 |
+
+That is 0.58, before capture adds its 1.1 points, so **half is still missed.** The three bad sessions froze, as did four in a profiled run; the access link is full here and the delay is now short, but the cause was not traced.
+
+A media file is now built from views of its payloads, with three copies in place of five and no allocation for each frame. Building files was 8% of a pole's time in the festival; its gain was not measured by itself.
+Packets in slabs, jemalloc and `mmap` for files were within 7% of each other on 400 poles ([real-site.md](real-site.md#memory-again)).
+
+| 12,830 samples with capture, after that change | share | least that this benchmark allows |
+| --- | --- | --- |
+| `sendmmsg`, and the bridge and the receiver's stack inside it | 25% | the same: it is batched and segmented already |
+| the access link's timer, and TCP `sendmsg` | 13% | the same, while the link takes one packet at a time |
+| wake-ups and `epoll_wait` | 9% | 3%, at a wake-up each 3 ms, which the radio's queue does not allow |
+| `recvmmsg` | 6% | the same |
+| other kernel time | 8% | |
+| user space | 39% | 3%: SHA-256 and one copy |
+
+**What stands in the way:** half of 1cce79a is 13.6 points here, and the kernel alone takes 9.8. User space would have to fall from 6.0 to 3.8 without capture, and to about 3 with it, but its profile is flat:
+the largest items are steps through trees (1.9% of all), SHA-256 (1.7%), `malloc` (2.2%), and three scans in the cell (3.2% together).
+
+**arm64.** `scripts/package arm64` built db3282f8's package. Its `ridgecastd` ran as two poles of an emulated site under `qemu-aarch64 -cpu cortex-a53 -d in_asm`, and each executed `sha256h`, `sha256h2`, `sha256su0` and `sha256su1`,
+and the NEON `tbl` instructions of the erasure code. Over a tunnel it executes no `tbl`, because only shared links carry repair symbols.

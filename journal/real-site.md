@@ -204,3 +204,50 @@ Three allocators in one run of 15 minutes with the power loss (seed 22), each on
 - jemalloc follows the live heap most closely, and it grows too, by 0.3 MB a minute. Debian builds it for arm64 with pages of 64 KiB, so these figures would not hold on a pole.
 - **The live growth is in packets, not in a table.** In heap profiles of two poles over 5.5 minutes, with caches of 16 MiB, everything but packets and media files stayed within 3 to 5 MB. With caches of 64 MiB, live packets were 2 to 11 MB above the cache, and fell as well as rose.
   By the code, the holder is the gateway: it keeps each fetched segment for its retention period, also after the cache has evicted the top layers, and the cache evicts them sooner as base layers accumulate. That has a cap of 256 segments. No experiment isolated it.
+
+### The result
+
+The third host, with caches of 64 MiB, no Chromium and no custody audit; one run each. The last two rows are 0b553110 without the early refresh. **Every run was valid and had no violation.**
+
+    bench/real_site.py long.toml -o DIR --footage stage.mp4 --seed 4401 --skip-audit --poll-idle --warm-memory
+
+| run | sessions | good | kbps | median delay, s | lag p50, p90, p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| the three allocators: 900 s, seed 22; 40 poles have no power from 300 to 600 s | 146,670 | 0.9953 | 1,107 | 5.0 | 1.6, 3.8, 8.1 |
+| 370125d3: 300 s, seed 23 | 48,072 | 0.9978 | 1,039 | 4.9 | 1.6, 3.8, 7.7 |
+| **900 s, seed 4401, with the same power loss** | 146,647 | **0.9943** | 1,111 | 4.5 | 1.5, 3.6, 7.0 |
+| **120 s, seed 4402** | 18,116 | **0.9968** | 1,067 | 4.9 | p99 7.0 |
+
+On seed 4401, 0.9895 of the sessions that overlap the outage were good, and 523 of their 619 bad ones had no pole in range at some time. Of the others, 0.9975 were good.
+**Memory is still not flat:** the median pole had 104 MB at 133 s, 110 at 217 s, 114 at 469 s and 116 at 889 s, and the largest peak was 145 MB. Single samples vary by 4 MB with the time since the last trim.
+
+| share of a pole's time, seed 4401 | half | 90% | busiest | all poles |
+| --- | --- | --- | --- | --- |
+| computing, user | 0.020 | 0.037 | 0.073 | 8.8 cores |
+| computing, kernel | 0.009 | 0.016 | 0.034 | 3.9 cores |
+| event loop waiting for a core | 0.023 | 0.030 | 0.043 | |
+| event loop in a disk wait | 0 | 0 | 0.001 | |
+| another thread in a disk wait | 0 | 0 | 0.006 | |
+| written to disk, MB/s | 0.001 | 0.06 | 1.2 | 29 |
+
+The pages took 3.0 cores and the emulator 3.5, and the host was 53 to 65% busy.
+
+### Beside `simulate` again
+
+The same scenario, seed, footage and commit. Cells are real, then simulated.
+
+| | 120 s, seed 4402 | 300 s, seed 23 | difference over 10% |
+| --- | --- | --- | --- |
+| good sessions | 0.9968, 0.9985 | 0.9978, 0.9993 | |
+| sessions that stall | 56, 24 | 96, 27 | in the real runs that I read, nine of ten stalls follow a change of pole. Probably the shorter delay leaves less buffer for it |
+| picture, kbps | 1,067, 1,023 | 1,039, 1,065 | single groups differ by up to 16%, in both directions, and not the same ones on both seeds |
+| live delay, median, s | 4.94, 5.27 | 4.94, 5.48 | |
+| startup, median, s | 0.03, 0.05 | 0.03, 0.04 | probably the access link, which has no dozing, contention or fades |
+| backbone airtime, s | 1,050, 1,048 | 2,767, 2,824 | |
+| access airtime, s | 11,654, 11,215 | 33,198, 32,338 | its classes and collisions differ by construction |
+| thinned play time | 0, 0 | 0.016, 0.050 | probably because no neighbour shares a real access link |
+| layer switches a minute; herd swings | 1.6, 2.1; 0, 2 | 1.4, 1.6; 6, 10 | probably that link's steadier rate |
+| a clip's name resolves, median, s | 0.16, 0.11 | 0.16, 0.10 | probably real hashing and disks, and each hop's lag |
+
+With the power loss, seed 22 was simulated for its first 400 s, since `simulate` needs 1.4 times real time for this site. Of the sessions that ended in the first 100 s of the outage, 0.9901 were good on real daemons and 0.9946 in the simulation,
+at 1,043 and 1,009 kbps. 133 and 80 of the bad ones had no pole in range at some time; that difference was not traced.
