@@ -552,3 +552,31 @@ Seed 4807 showed two defects, which stay open:
 | --- | --- | --- |
 | After the faults, 14 nodes listed a revoked camera's feed with 7 segments and 9 with 6, none as an estimate. Two had said 4 in the first 15 s | `revoke --keep-before` ran in a partition that did not know the feed, so it signed no limit for it. Each node then divides a difference of two calendar ages by 2 s, and ages agree only to 1 or 2 s | Nodes cannot agree on a function of inexact ages. Only a signed limit is exact, and `revoke` had asked to be repeated. An estimate would wait for an inventory, which finds the voided segments. No bytes were wrong or lost |
 | Three live playlists went back, from segment 17 or 18 to 2 or 4, just after their poles restarted. One was current again after 2 s; another rose by two segments a second | With no route to the camera, a pole takes the edge from a holder that may have old segments alone. This is inferred from the record, not traced | The pole keeps no edge on disk. Each sequence number still named the same segment |
+
+### After the last change
+
+All of this ran on 0b553110, with link protocol 10, on six cores of a host whose load average reached 100.
+
+| recorder | seed | faults | operations | segments compared | captured frames | slices | thinned | distant copies | reported by the checker |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| radio | 4851 | 90 | 16,141 | 14,063 | 6,574,166 | 836 | 652 | 545 | 2 incomplete exports |
+| radio | 4852 | 80 | 18,106 | 15,105 | 7,803,095 | 1,236 | 499 | 681 | 5 omitted versions in 4 exports; 1 withdrawn segment; 2 refused pages |
+| radio, for 420 s | 4855 | 70 | 12,084 | 10,485 | 4,368,124 | 666 | 368 | 611 | 1 cut that returned, 115 times; 1 playlist that went back |
+| tunnels, 15 poles for 300 s | 4853 | 31 | 8,979 | 6,276 | 0 | 0 | 0 | 0 | 4 withdrawn segments |
+| core, for 240 s | 4854 | 31 | 7,068 | 4,960 | 0 | 0 | 0 | 0 | 1 incomplete export |
+
+The radio runs had `--fault-threads 3 --faults kill pause isolate one_way split wipe old_disk old_disk kill_all_poles`. No run had a wrong byte, a wrong order, lost acknowledged video, a missed deadline or a crash. But none exited with 0:
+
+- Each incomplete export exited with 3 and `is_list_complete` false, on a node that need not have known the version.
+- The withdrawn segments came from a publisher whose key had expired, and from a pole that a partition separated from the withdrawal.
+- The two pages got `over_capacity` and started after 32 and 44 s, on a radio of 1.2 Mbit/s. For part of that time it had one viewer, whose 8 segments in 20 s are below the checker's 10.
+- The cut was taken from a replay that a desk had withdrawn. Revoking that desk voided its withdrawals, as documented and as `revoke` reported, so the cut was active again on all nodes.
+  The checker does not model that, and was left so. An operator who revokes a lost desk must withdraw such video again.
+- The playlist went back after its pole's restart, like those of seed 4807. It was not traced.
+- On seed 4851 the recorder also raised an exception, when it drew a power loss of the site while every node was in another fault. That fault was skipped, and the record is complete. The exception is fixed.
+
+`fleet/upgrade_check.py` passed from 1cce79a and from db3282f8: all video was intact after the rolled-back trial, the switch, a restart and the downgrade.
+
+`bench/fault_sweep.py --client mixed` ran seeds 1100001 to 1102300 in groups of 100, of which four had `--parts 4` and three `--parts 2`. Seven sites violated `base_priority`, and none any other promise:
+1100154, 1100166, 1100656, 1101304 and 1101327; 1100203 with four parts; and 1101761 with two. Of the first four to fail, 1100154 and 1100166 also fail at db3282f8, and 1100203 and 1100656 do not.
+The rate is above the 2 of 3,000 at d452abd. The same seeds were not all run on db3282f8, so whether the last changes raised it is unknown.
