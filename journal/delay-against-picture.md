@@ -87,7 +87,7 @@ Each pole now reports its arrivals' gaps, and adds its neighbours' to its own. A
 | fixed 6.9 s | 0.980 | 0.982 | 0.985 |
 
 The mean loss fell from 0.015 to 0.005; seed 2 still loses 0.010. What remains is the first pages, which start before any phone has moved.
-A gap takes the form of a station's entry with an age of 0, which no station has, so a released pole takes it for an unknown phone and the link protocol's version stays.
+A gap takes the form of a station's entry with an age of 0, which no station has, but a released pole could take it for a phone with the same tag, so the link protocol's version rose to 10.
 
 ## The result, and parts
 
