@@ -52,8 +52,8 @@ class Playlist:
         return int(version), int(segment)
 
 
-def find_numbering_difference(first, second):
-    """Describes how two live playlists differ by over one in their live edges or their numbering.
+def find_numbering_difference(first, second, max_shift=1):
+    """Describes live edges that differ by over one segment, or numbers by over `max_shift`.
 
     The two are compared apart, because a segment can be published between the two requests.
     """
@@ -62,7 +62,7 @@ def find_numbering_difference(first, second):
     )
     edge_difference = second_edge - first_edge
     shift = second.get_end_sequence() - first.get_end_sequence() - edge_difference
-    if first_version != second_version or abs(edge_difference) > 1 or abs(shift) > 1:
+    if first_version != second_version or abs(edge_difference) > 1 or abs(shift) > max_shift:
         return " and ".join(
             f"{playlist.uris[-1]} has number {playlist.get_end_sequence() - 1}"
             for playlist in (first, second)
