@@ -94,7 +94,7 @@ def main() -> None:
     add_runner_arguments(parser, "results/density")
     parser.add_argument("--seeds", type=int, nargs="+", default=[1])
     parser.add_argument("--client", choices=["browser", "node"], default="browser")
-    parser.add_argument("--plot", type=Path, default=REPOSITORY_ROOT / "docs/images/density.png")
+    parser.add_argument("--plot", type=Path, default=REPOSITORY_ROOT / "out/density.png")
     options = parser.parse_args()
     options.output.mkdir(parents=True, exist_ok=True)
     # The largest site starts first, because it takes longest.

@@ -99,7 +99,7 @@ overloaded-backbone shows no gain among the admitted, although its shortened run
 With that first rule, seed 1 gave open-festival 0.994 good sessions against 0.975, at a median delay of 6.9 s against 5.6, and festival-1000 1.000 and 2,262 kbps.
 The rest of `bench/overload_curve.py`, the runs without overhearing, festival-long-tail, jam-detour and the generated sites were not run again.
 
-`cdn` uses the same router, and its poles count as listeners because they capture custody's copies. Its trees therefore prefer shared parents too, although it gains nothing from them. The effect on its score was not measured.
+`cdn` uses the same router, and its poles count as listeners because they capture custody's copies. Its trees therefore prefer shared parents too, although it gains nothing from them. On festival-1000 with four renditions it had 0.992, 0.994 and 0.996 good sessions at db3282f8, and has 0.989, 0.984 and 0.984 at 0b553110 (seeds 10001 to 10003), so the benchmarks compare with the former.
 
 ## What stands in the way
 

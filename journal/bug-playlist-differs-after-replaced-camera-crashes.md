@@ -14,4 +14,4 @@ A model that tested the clients at 1cc9473 found it. The numbers differed by the
 The case starts camera b about 6 s after camera a, which is at such a boundary. That cause is read from the source: 30 further runs all had 4 at both poles. A shared number would need a field in the record.
 
 The case always allowed a difference of one, but it added two things: the shift, and the segment by which p2's new live edge led p1's in all of those runs. It now bounds each by one, and so does `playlist_differs_after_late_join.py`.
-The old sum did catch a shift in one direction, so `playlist_shifts_by_one_at_takeover.py` keeps the same start, allows none, and is listed as an intermittent bug. It has not shown it in 19 runs.
+The old sum did catch a shift in one direction, so `playlist_shifts_by_one_at_takeover.py` keeps the same start, allows none, and is listed as an intermittent bug. It showed the shift in 1 of 19 runs.

@@ -193,3 +193,65 @@ Of the slowest 1% of the arrivals, 39% had just changed poles (before: 56%), and
    Over a fifth of the viewers are at poles with 150 or more, and get little beyond the base layer.
 2. **The crowd's arrival still costs about 30 s.** Viewers receive 516, 663 and 947 kbps in its first three periods of 10 s, and then about 1,120.
    The idle site grants every layer to the first viewers, and the pauses that follow hold a quarter of the viewers down in the second period.
+
+## All mechanisms together
+
+festival-full at 0b553110, on seed 10001: 0.9986 good sessions. Of the played segments, 40% have one layer, 26% two, 17% three and 17% four.
+
+| | measured | limit | how the limit was counted |
+| --- | --- | --- | --- |
+| picture | 1,056 kbps | 1,461 at 50% busy, 1,578 with an ideal schedule | `bench/roofline.py`, with overhearing |
+| camera to screen, median | 5.08 s | 3.8 s with whole segments | as in the first table |
+
+| seconds | half | 90% | 99% | last | count |
+| --- | --- | --- | --- | --- | --- |
+| tap to picture | 0.05 | 0.49 | 1.49 | 5.02 | 18,122 |
+| publication to a pole, a block of layer 0 | 0.21 | 0.53 | 0.90 | 2.60 | 11,100 |
+| publication to a pole, a block of layer 1 | 0.49 | 1.00 | 1.61 | 2.55 | 11,990 |
+| publication to a pole, a block of layer 2 | 0.63 | 1.17 | 1.68 | 2.91 | 12,269 |
+| publication to a pole, a block of layer 3 | 0.89 | 1.48 | 1.99 | 2.64 | 11,714 |
+| publication to the first viewer of a pole | 0.77 | 1.43 | 2.04 | 3.52 | 66,489 |
+| from that viewer to each viewer of the pole | 0.16 | 1.04 | 1.97 | 4.67 | 299,056 |
+| publication to a viewer | 0.94 | 1.81 | 2.70 | 5.44 | 299,056 |
+| in the viewer's buffer | 2.08 | 3.27 | 4.35 | 5.25 | 285,103 |
+
+| share of a pole's time | half | 90% | 99% | busiest | poles |
+| --- | --- | --- | --- | --- | --- |
+| backbone: sending | 0.02 | 0.05 | 0.08 | 0.09 | 400 |
+| backbone: channel busy | 0.47 | 0.55 | 0.61 | 0.61 | 400 |
+| access: sending | 0.17 | 0.69 | 0.76 | 0.76 | 400 |
+| access: channel busy | 0.19 | 0.75 | 0.83 | 0.84 | 400 |
+
+| share of the airtime | delivered | broadcast | overhead | lost | collided | failed_handshakes | base layers | requests | control |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| backbone | 52.8% | 2.2% | 25.2% | 8.7% | 3.0% | 8.1% | 24.4% | 7.0% | 4.5% |
+| access | 68.0% | 0.1% | 13.2% | 12.0% | 0.8% | 5.9% | 30.1% | 8.3% | 0.9% |
+
+| arrivals | all | slowest 10% | slowest 1% | slowest 0.1% |
+| --- | --- | --- | --- | --- |
+| the viewer changed poles in the last 4 s | 8% | 23% | 46% | 60% |
+| most of the time passed before its pole's first viewer had it | 69% | 38% | 20% | 9% |
+| it waited at a pole whose access channel is over 70% busy | 20% | 29% | 22% | 18% |
+| it waited at another pole | 4% | 10% | 12% | 13% |
+
+Both figures are within 1.4 times their limits. A base layer reaches 99% of the poles in 0.9 s, and the top layer in 2.0 s. With base layers alone the median delay is 3.9 s, and with an unlimited backbone 3.8 s, so
+**waiting for enhancement layers on a busy backbone is what stands between 5.1 and 4.5 s** ([the attempts](delay-against-picture.md)). An unlimited backbone also plays 1,627 kbps, against 1,046.
+
+1cce79a and 0b553110 ran alternately on one idle host, on seeds 10001 to 10003:
+
+| | good sessions before | after | kbps before | after | delay before | after |
+| --- | --- | --- | --- | --- | --- | --- |
+| festival-full | 0.9996, 0.9992, 0.9992 | 0.9986, 0.9983, 0.9988 | 566, 549, 592 | 1,056, 1,073, 1,046 | 6.9 | 5.08, 5.07, 5.22 |
+| festival-1000 | 0.999, 1, 0.999 | 0.999, 0.999, 1 | 1,916, 1,899, 1,749 | 2,322, 2,288, 2,274 | 6.9 | 4.66, 4.63, 4.75 |
+| main-stage | 0.996, 1.000, 1.000 | 0.998, 0.997, 0.999 | 431, 454, 423 | 641, 672, 658 | 6.9 | 5.25, 5.09, 5.46 |
+
+On festival-full, the backbone carried data for 882, 857 and 902 s before, and for 890, 912 and 928 s after. So a second of its airtime delivers 1.7 to 1.85 times the video, where the aim was 2.
+
+The first release, a38940c, has only nodes and the `lab` profile. It ran alternately with db3282f8 in that profile, each in its own simulator, on the same seeds:
+
+| | good sessions, a38940c | db3282f8 | kbps, a38940c | db3282f8 |
+| --- | --- | --- | --- | --- |
+| festival-full | 0.940, 0.951, 0.955 | 0.998, 0.995, 0.999 | 438, 440, 453 | 664, 639, 621 |
+| festival-1000 | 0.974, 0.976, 0.972 | 1, 1, 1 | 1,330, 1,317, 1,284 | 1,433, 1,481, 1,288 |
+
+a38940c had 12, 83 and 18 violations of `base_priority` on festival-full, and db3282f8 none.
