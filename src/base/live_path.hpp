@@ -24,6 +24,9 @@ struct LivePath {
   std::uint8_t part_count = 1;
   /// From the capture of the newest segment's last picture to its publication.
   Duration source_delay{};
+  /// Base layers have recently filled this pole's backbone channel, so any segment may be seconds
+  /// late. Manifests do not carry it.
+  bool is_overloaded = false;
 
   Duration get_max_transit_time() const {
     return has_long_bursts ? kMaxBurstTransitTime : kMaxTransitTime;

@@ -1,3 +1,4 @@
+#include "base/knob.hpp"
 #include "consumer/delay_controller.hpp"
 
 #include <algorithm>
@@ -66,7 +67,7 @@ Duration multiply_time(Duration time, double factor) {
 /// Returns how far the delay must go towards the longest, from 0 to 1, because an outage that only
 /// the longest covers is likely.
 double compute_exposure(const DeliveryConditions& conditions) {
-  if (conditions.roam_time >= kMaxRoamTime) return 1;
+  if (conditions.roam_time >= kMaxRoamTime || conditions.is_backbone_overloaded) return 1;
   return std::clamp(
       (conditions.link_count - kShortPathLinkCount) / (kLongPathLinkCount - kShortPathLinkCount),
       0.0, 1.0);
@@ -167,7 +168,7 @@ PlayoutTarget DelayController::compute_target(const DeliveryConditions& conditio
           .burst_time = burst_time,
           .start_wait = std::max(kMinFirstPlayTime, reserve * 3 / 4),
           .min_delay = fixed_delay_.value_or(
-              std::min(delay, std::max(start_delay, exposure_delay - kMaxExposedStartDeficit))),
+              std::min(delay, std::max(start_delay, conditions.is_backbone_overloaded ? from_seconds(KNOB(MD, 5.2)) : exposure_delay - kMaxExposedStartDeficit))),
           .part_count = part_count,
           .roam_time = conditions.roam_time};
 }

@@ -58,6 +58,8 @@ struct DeliveryConditions {
   bool has_fallback = false;
   /// The most parts for each segment that the feed, the mesh and the viewer support now.
   unsigned max_part_count = 1;
+  /// See LivePath::is_overloaded.
+  bool is_backbone_overloaded = false;
 };
 
 /// Chooses one live viewer's PlayoutTarget: the capture of a segment, its time in the mesh, and a

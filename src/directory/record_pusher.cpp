@@ -1,3 +1,4 @@
+#include "base/knob.hpp"
 #include "directory/record_pusher.hpp"
 
 #include <boost/range/iterator_range.hpp>
@@ -77,8 +78,10 @@ void RecordPusher::on_push_overheard(Neighbor sender, const Bundle& records) {
   for (QueuedRecord& queued : queue_) {
     if (contains_packet(records, queued.record.packet)) ++queued.overheard_count;
   }
-  queue_.remove_if([](const QueuedRecord& queued) {
-    return queued.is_bulk && queued.overheard_count >= kSuppressionCount;
+  const bool is_congested = KNOB(DS, 1) && context_.link.get_channel(sender.face).is_congested;
+  queue_.remove_if([&](const QueuedRecord& queued) {
+    return (queued.is_bulk || (is_congested && queued.was_broadcast)) &&
+           queued.overheard_count >= kSuppressionCount;
   });
 }
 
@@ -108,11 +111,12 @@ void RecordPusher::broadcast_next_bundle() {
        boost::make_iterator_range_n(queue_.begin(), backbone_push.records.size())) {
     if (queued.is_for_phones) access_push.records.push_back(queued.record);
     --queued.remaining_count;
+    queued.was_broadcast = true;
   }
   context_.broadcast_message(&LinkProperties::is_backbone, backbone_push);
   if (!access_push.records.empty()) context_.broadcast_message(is_access_only, access_push);
   queue_.remove_if([](const auto& queued) { return queued.remaining_count == 0; });
-  if (!queue_.empty()) schedule_broadcast(kPushBroadcastInterval);
+  if (!queue_.empty()) schedule_broadcast(kPushBroadcastInterval * (context_.link.get_channel(0).is_congested ? int(KNOB(DI, 6)) : 1));
 }
 
 void RecordPusher::repeat_new_versions() {

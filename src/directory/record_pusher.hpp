@@ -30,6 +30,7 @@ class RecordPusher {
     /// The record is one of many new names, and neighbours' broadcasts can suppress it.
     bool is_bulk = false;
     unsigned overheard_count = 0;
+    bool was_broadcast = false;
   };
 
   /// Returns as many records from the front of the queue as fit one frame.

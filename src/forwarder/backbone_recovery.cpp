@@ -1,3 +1,4 @@
+#include "base/knob.hpp"
 #include "forwarder/backbone_recovery.hpp"
 
 #include "forwarder/segment_rate.hpp"
@@ -57,13 +58,15 @@ TimePoint BackboneRecovery::compute_repair_time(const PendingEntry& entry) {
                           (layer == 0 ? 2 : 1);
     const TimePoint time = std::min(get_environment().now() + wait,
                                     *shared_at + kTransportTuning.max_overhearing_time) +
-                           delay + compute_queue_delay();
+                           delay + from_seconds(KNOB(RQ, 1) * to_seconds(compute_queue_delay()));
     return layer > 0 ? std::max(time, get_face().get_pause().get_end()) : time;
   }
   // The rest of a base layer is in the neighbour's driver. One that has not begun to arrive is
   // queued further upstream, and each hop there repairs its own losses.
   if (entry.get_complete_layer_count() == 0)
     delay += (entry.has_partial_layer() ? 1 : 3) * compute_queue_delay();
+  if (get_face().is_congested() && !entry.has_partial_layer()) delay = std::max(delay, from_seconds(KNOB(QWAIT, 0.6)));
+  if (entry.segment_number == kAnySegment && get_face().is_contended_backbone()) delay = std::max(delay, from_seconds(KNOB(EWAIT, 0.4)));
   return compute_data_deadline(entry, delay);
 }
 
@@ -71,7 +74,7 @@ Duration BackboneRecovery::compute_queue_delay() {
   if (!get_face().get_estimator().get_contenders().can_be_many()) return {};
   const double contention =
       (compute_contention_factor() - 1) / (kTransportTuning.max_contention_factor - 1);
-  return from_seconds(contention * to_seconds(kTransportTuning.max_contention_delay)) +
+  return from_seconds(std::max(contention, get_face().is_congested() ? KNOB(QMIN, 0) : 0) * to_seconds(kTransportTuning.max_contention_delay)) +
          get_face().get_channel().compute_saturation_delay() / 6;
 }
 
@@ -113,6 +116,10 @@ void BackboneRecovery::prepare_request(PendingEntry& entry, BlockRequest& reques
   const LinkProperties& link = get_face().get_properties();
   request.is_listener = entry.is_listener && !request.is_unicast_only && can_share_unicasts(link);
   request.is_relay = entry.state.is_relayed;
+  request.is_repeated_repair = KNOB(PLAIN, 1) && request.is_listener && request.has_manifest && entry.has_partial_layer() && !request.missing.empty() &&
+                               entry.recovery.record_repair(request.missing.front().block);
+  request.needs_no_status = KNOB(QUIET, 1) && (get_face().is_congested() || (KNOB(QEDGE, 1) && entry.segment_number == kAnySegment && entry.recovery.get_sequence() == 0 && get_face().is_contended_backbone())) && !request.repeat_delay && request.transfer_layer_count == 0 &&
+                            (entry.recovery.get_sequence() == 0 || get_face().was_heard_since(entry.upstream.neighbor->address, get_environment().now() - 2s));
   request.is_after_broadcast |= entry.is_repairing_capture();
   entry.state.path.has_long_bursts =
       link.is_backbone_radio() &&

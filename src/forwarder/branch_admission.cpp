@@ -1,3 +1,4 @@
+#include "base/knob.hpp"
 #include "forwarder/branch_admission.hpp"
 
 #include <cmath>
@@ -19,6 +20,10 @@ bool BranchAdmission::try_admit_request(PendingEntry& entry, const RequestTerms&
   const bool is_playback = terms.playback_layer_count > 0;
   // Transfers are paced instead, and have no deadline that a viewer would notice.
   if (!is_playback && entry.segment_number != kAnySegment) return true;
+  if (is_playback && entry.state.stream->is_running_feed() && !entry.is_branch_admitted && !terms.is_urgent) {
+    transit_seconds_ = std::lerp(transit_seconds_, to_seconds(entry.state.path.get_bounded_transit_time()), KNOB(TG, 0.15));
+    transit_at_ = scheduler_.now();
+  }
   detect_overload();
   if (is_playback && should_end_flow(entry, terms)) {
     admitted_feeds_.erase(entry.state.stream->name);
@@ -54,7 +59,7 @@ bool BranchAdmission::should_end_flow(const PendingEntry& entry, const RequestTe
   const TimePoint late_at = scheduler_.now() - kSegmentDuration;
   if (overloaded_at_ <= late_at || !entry.is_branch_admitted || terms.target != NodeId{} ||
       !entry.state.stream->is_running_feed() || entry.get_complete_layer_count() > 0 ||
-      entry.state.bids[0] > kTransportTuning.max_ended_bid)
+      entry.state.bids[0] > KNOB(EBID, 2.5) * std::exp2(KNOB(EK, 0) * std::max(transit_seconds_ - 1, 0.0)))
     return false;
   const auto published_at = entry.state.estimate_publication_time(entry.segment_number);
   return published_at && std::max(*published_at, entry.created_at) < late_at;
@@ -65,7 +70,7 @@ bool BranchAdmission::try_admit_branch(const Stream& stream, bool is_playback) {
   if (overloaded_at_ < now - kTransportTuning.overload_memory) return true;
   const double load = measure_base_load();
   if (load == 0) return true;
-  const double spare_ratio = kTransportTuning.max_base_busy_ratio - load;
+  const double spare_ratio = KNOB(LIM, 0.85) - load;
   if (spare_ratio < 0) {
     full_at_ = now;
     if (now >= next_branch_at_) delay_next_branch();
@@ -74,7 +79,7 @@ bool BranchAdmission::try_admit_branch(const Stream& stream, bool is_playback) {
   // A clip's viewers are at different positions, so a branch of its tree brings them nothing.
   const double link_count = router_.count_added_links(
       stream.origin, stream.is_running_feed() ? std::optional(stream.id) : std::nullopt);
-  if (spare_ratio < kTransportTuning.branch_busy_margin * std::log2(link_count)) return false;
+  if (spare_ratio < KNOB(MARGIN, 0.05) * std::log2(link_count)) return false;
   // All refused viewers retry, and the load that they add takes seconds to show.
   if (is_playback && full_at_ > now - kTransportTuning.overload_memory) delay_next_branch();
   return true;
@@ -87,13 +92,30 @@ void BranchAdmission::record_feed(const Stream& stream) {
                 [&](const auto& feed) { return feed.second.second + kRestartTime < now; });
 }
 
+void BranchAdmission::record_restart() {
+  if (!faces_.empty() && std::ranges::all_of(faces_, &Face::is_contended_backbone))
+    restarted_at_ = loaded_at_ = scheduler_.now();
+}
+
+bool BranchAdmission::is_overloaded() const {
+  if (overloaded_at_ > scheduler_.now() - kTransportTuning.overload_memory) return true;
+  return loaded_at_ > scheduler_.now() - from_seconds(KNOB(LMEM, 10));
+}
+
 void BranchAdmission::detect_overload() {
   const TimePoint now = scheduler_.now();
+  if (!faces_.empty() && std::ranges::all_of(faces_, [&](Face* face) {
+        if (face->is_contended_backbone() && face->get_channel().pause_ratio > KNOB(LPR, 0.5) && face->get_channel().recent_busy_ratio > 0.3) return true;
+        return face->is_congested() && face->get_pause().get_elapsed_time(now) >= from_seconds(KNOB(LPAUSE, 0.8)) &&
+               std::max(face->get_channel().recent_busy_ratio, face->get_channel().neighbor_total.busy_ratio) > KNOB(LBUSY, 0.7);
+      }))
+    loaded_at_ = now;
+  if (now < restarted_at_ + from_seconds(KNOB(GRACE, 10))) return;
   // Enhancement layers go before viewers, so base layers first get the channel for one segment.
   const bool is_pause_lasting = std::ranges::all_of(faces_, [&](Face* face) {
-    return face->get_pause().get_elapsed_time(now) >= kSegmentDuration;
+    return face->get_pause().get_elapsed_time(now) >= from_seconds(KNOB(APAUSE, 2)) || face->get_channel().pause_ratio > KNOB(APR, 0.7);
   });
-  if (is_pause_lasting && measure_base_load() > kTransportTuning.overload_busy_ratio)
+  if (is_pause_lasting && measure_base_load() > KNOB(OBUSY, 0.8))
     overloaded_at_ = now;
 }
 
@@ -110,7 +132,7 @@ double BranchAdmission::measure_base_load() const {
     load = std::min(load, std::max({channel.busy_ratio, channel.recent_busy_ratio,
                                     channel.neighbor_total.busy_ratio}));
   }
-  return load;
+  return load + (load > 0 && scheduler_.now() < transit_at_ + 4s ? KNOB(TK, 0.15) * std::max(transit_seconds_ - KNOB(T0, 0.6), 0.0) : 0);
 }
 
 void BranchAdmission::delay_next_branch() {

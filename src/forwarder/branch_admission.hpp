@@ -27,6 +27,10 @@ class BranchAdmission {
   /// Returns false if the waiters of `entry`, whose merged terms are `terms`, must be refused.
   bool try_admit_request(PendingEntry& entry, const RequestTerms& terms);
 
+  /// See LivePath::is_overloaded.
+  bool is_overloaded() const;
+  void record_restart();
+
  private:
   /// Returns true if the request continues a flow that this pole or another has admitted.
   bool is_established(const PendingEntry& entry, const RequestTerms& terms) const;
@@ -51,6 +55,10 @@ class BranchAdmission {
   /// When the backbone last had no room even for a branch of one link.
   TimePoint full_at_ = TimePoint::min();
   TimePoint next_branch_at_;
+  double transit_seconds_ = 0;
+  TimePoint transit_at_;
+  TimePoint restarted_at_ = TimePoint::min();
+  TimePoint loaded_at_ = TimePoint::min();
 };
 
 }  // namespace ridgecast

@@ -1,3 +1,4 @@
+#include "base/knob.hpp"
 #include "forwarder/forwarder.hpp"
 
 #include <fmt/core.h>
@@ -173,7 +174,9 @@ class Forwarder final : public SegmentTransport {
 
   LivePath get_live_path(StreamId stream) const override {
     const StreamState* state = streams_.find_state(stream);
-    return state != nullptr ? (is_phone_ ? state->pole_path : state->path) : LivePath{};
+    LivePath path = state != nullptr ? (is_phone_ ? state->pole_path : state->path) : LivePath{};
+    path.is_overloaded = branch_admission_.is_overloaded();
+    return path;
   }
 
   Buffer read_cached_packet(const PacketName& name) override {
@@ -439,11 +442,16 @@ class Forwarder final : public SegmentTransport {
       terms.established_layer_count = std::max<unsigned>(
           terms.established_layer_count, face->flows.count_arriving_layers(entry.get_key().stream));
     }
+    if (entry.segment_number == kAnySegment && !node_.directory.is_ready())
+      branch_admission_.record_restart();
     if (branch_admission_.try_admit_request(entry, terms)) {
       if (!is_phone_) start_capture(entry);
       return requester_.update_request(entry, terms);
     }
     environment_.counters.increment("drop.backbone_full");
+    for (const auto& face : faces_) {
+      if (KNOB(RP, 1) && face->scheduler.get_face().is_contended_backbone()) face->scheduler.on_base_layer_refused();
+    }
     for (Waiter& waiter : entry.waiters) {
       if (!entry.is_satisfied(waiter.terms)) waiter.failure = ErrorCode::congestion;
     }
@@ -501,6 +509,11 @@ class Forwarder final : public SegmentTransport {
   }
 
   tl::expected<StreamPtr, ErrorCode> find_requested_stream(const BlockRequest& request) {
+    if (request.key.segment == kAnySegment && !is_phone_ && request.target != NodeId{} &&
+        !node_.directory.is_ready()) {
+      const Result<StreamPtr> stored = node_.directory.find_stored_stream(request.key.stream);
+      if (stored && (*stored)->is_running_feed()) return *stored;
+    }
     const PartId part = PartId::decode_number(request.key.segment);
     auto served = find_served_stream({request.key.stream, part.segment});
     if (served || !request.is_repair || part.count > 1 || served.error() == ErrorCode::not_ready ||

@@ -74,8 +74,17 @@ void RecoveryPolicy::send_request(PendingEntry& entry, BlockRequest request, uns
   request.sequence = entry.recovery.record_request(now);
   face_.send_message(entry.upstream.neighbor->address, MessageType::block_request,
                      encode_block_request(request));
+  if (request.needs_no_status) return assume_acceptance(entry);
   feedback_.expect_reply(*entry.upstream.neighbor);
   entry.upstream.retry_at = compute_retry_time(entry);
+}
+
+void RecoveryPolicy::assume_acceptance(PendingEntry& entry) {
+  RecoveryState& recovery = entry.recovery;
+  if (recovery.get_sequence() == 0) recovery.record_request(environment_.now());
+  recovery.record_status({.sequence = recovery.get_sequence()}, false, environment_.now());
+  recovery.record_reply();
+  entry.upstream.retry_at = compute_repair_time(entry);
 }
 
 void RecoveryPolicy::send_cancellation(const PendingEntry& entry) {

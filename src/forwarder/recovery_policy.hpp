@@ -30,6 +30,8 @@ class RecoveryPolicy {
   virtual bool try_omit_request(PendingEntry& entry, RequestTerms& terms, bool is_first) = 0;
   /// Adds to `request` what `entry` lacks of its lowest `layer_count` layers, and sends it.
   void send_request(PendingEntry& entry, BlockRequest request, unsigned layer_count);
+  /// Treats the request of `entry` as accepted, although no status has said so.
+  void assume_acceptance(PendingEntry& entry);
   void send_cancellation(const PendingEntry& entry);
 
   /// Returns false, and ignores `status`, if it is a notice for other receivers.

@@ -50,6 +50,10 @@ void RecoveryState::record_shared_layer(unsigned layer, TimePoint now) {
   shared_at_ = now;
 }
 
+bool RecoveryState::record_repair(std::uint8_t block) {
+  return std::exchange(repaired_block_, block) == block;
+}
+
 bool RecoveryState::record_reply() { return std::exchange(unanswered_count_, 0) > 0; }
 
 unsigned RecoveryState::record_corrupt_frame() {

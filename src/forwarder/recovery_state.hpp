@@ -25,6 +25,8 @@ class RecoveryState {
   void record_capture() { has_overheard_ = true; }
   /// Records that the neighbour has sent `layer` to another node, for this one to capture.
   void record_shared_layer(unsigned layer, TimePoint now);
+  /// Records a request for a part of `block`. Returns true if the previous one was for it too.
+  bool record_repair(std::uint8_t block);
   /// Records a status or data. Returns true if a request was unanswered until now.
   bool record_reply();
   /// Returns the number of corrupt frames so far, saturated at 255.
@@ -66,6 +68,7 @@ class RecoveryState {
   }
 
  private:
+  std::optional<std::uint8_t> repaired_block_;
   TimePoint sent_at_;
   TimePoint waiting_since_;
   TimePoint progress_at_;

@@ -1,3 +1,4 @@
+#include "base/knob.hpp"
 #include "forwarder/request_pipeline.hpp"
 
 #include "forwarder/symbol_capture.hpp"
@@ -82,6 +83,8 @@ std::optional<ErrorCode> RequestPipeline::on_request(LinkAddress sender, bool is
   const bool is_paused = environment_.now() < scheduler_.get_face().get_pause().get_end();
   if (is_answered_by_data(delivery, request) || is_prompt_repair(delivery, request, is_paused)) {
     delivery.reported_ceiling = delivery.get_ceiling();
+  } else if (request.needs_no_status && !is_phone) {
+    if (delivery.get_entry().segment == nullptr && !KNOB(QCEIL, 0)) delivery.reported_ceiling = delivery.get_ceiling();
   } else {
     unicasts_.send_status(delivery);
   }

@@ -1,3 +1,4 @@
+#include "base/knob.hpp"
 #include "forwarder/unicast_delivery.hpp"
 
 #include <bit>
@@ -83,7 +84,8 @@ void UnicastDelivery::apply_request(const BlockRequest& request, TimePoint now) 
     // Unlike a packet, a repair symbol is of use to every neighbour that lacks a part of the block.
     const PacketMask all = get_full_mask(
         is_known ? segment->get_manifest()->blocks[block].packet_count : kMaxBlockPackets);
-    const bool is_coded = is_listener && (is_known || needs_manifest_) && (mask & all) != all;
+    const bool is_coded = is_listener && (is_known || needs_manifest_) && (mask & all) != all &&
+                          !(request.is_repeated_repair && missing.empty());
     if (is_known &&
         (block < segment->get_block_count(1) ? is_base_in_flight()
                                              : is_in_flight() && block >= first_in_flight_block_)) {
@@ -207,7 +209,7 @@ void UnicastDelivery::credit_symbols(const Face& face, unsigned block, PacketMas
       is_coded ? take_lowest_packets(unsent, std::popcount(mask)) : unsent & mask;
   if (useful == 0) return;
   // A relay gets some repair symbols at once, which often saves its subtree a round trip.
-  const double share = is_relay ? kTransportTuning.relay_capture_share : 1;
+  const double share = is_relay ? (face.is_contended_backbone() && get_entry().get_complete_layer_count() == 1 ? KNOB(RS, 0.7) : 0.7) : 1;
   const unsigned layer = get_entry().segment->get_manifest()->blocks[block].layer;
   has_overheard_base_ |= layer == 0;
   queue_.record_overheard(*this, layer, std::popcount(useful));

@@ -1,3 +1,4 @@
+#include "base/knob.hpp"
 #include "forwarder/unicast_queue.hpp"
 
 #include <cmath>
@@ -358,6 +359,12 @@ void UnicastQueue::send_batch(std::size_t max_frame_count) {
   const TimePoint now = environment_.now();
   const auto [priority, rank, delivery, layer] = *selected_;
   const std::vector<UnicastDelivery*> listeners = list_listeners();
+  if (priority == Priority::base_layer && !delivery->is_for_phone && face_.is_congested() && face_.get_channel().recent_busy_ratio > KNOB(VBUSY, 0.85)) {
+    double bid = delivery->bid;
+    for (const UnicastDelivery* listener : listeners) bid += listener->bid;
+    const auto published_at = delivery->get_entry().segment->published_at;
+    if (published_at && bid * to_seconds(now - *published_at) >= KNOB(VB, 1e9)) face_.expedite_batch();
+  }
   const unsigned manifest_count = delivery->needs_manifest() ? 1 : 0;
   const unsigned frame_count = delivery->send_frames(
       face_, layer, SendPacer::limit_batch(max_frame_count, face_.get_properties().mtu, max_kbps_),

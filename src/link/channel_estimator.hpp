@@ -61,6 +61,7 @@ class ChannelEstimator {
   void add_report(LinkAddress neighbor, const AirtimeReport& report, TimePoint now);
   /// Takes the total time for which enhancement layers have been paused.
   void record_pause_time(Duration total) { totals_.pause_seconds = to_seconds(total); }
+  void set_congested(bool is_congested) { state_.is_congested = is_congested; }
 
   /// Returns zero unless broadcasts have been seen to wait for DTIM beacons.
   Duration get_beacon_period() const { return depths_.beacon_period; }

@@ -68,6 +68,8 @@ struct ChannelState {
   Duration jam_time{};
   /// The share of the time in which enhancement layers were paused.
   double pause_ratio = 0;
+  /// See Face::is_congested().
+  bool is_congested = false;
   /// The estimated share of the time in which this face transmitted, without the gateway's TCP.
   double transmit_ratio = 0;
   /// True if another pole uses this access channel, whether or not this one hears it.

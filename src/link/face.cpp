@@ -33,13 +33,13 @@ Face::Face(FaceId id, LinkDevice& device, Environment& environment, NodeRole rol
 const ChannelState& Face::get_channel() {
   estimator_.add_statistics(device_.get_statistics());
   estimator_.record_pause_time(pause_.get_total_time(environment_.now()));
-  return estimator_.get_state(get_properties(), environment_.now());
+  const ChannelState& channel = estimator_.get_state(get_properties(), environment_.now());
+  estimator_.set_congested(is_contended_backbone() && environment_.now() < pause_.get_end() &&
+                           channel.recent_busy_ratio > kMinCongestedBusyRatio);
+  return channel;
 }
 
-bool Face::is_congested() {
-  return is_contended_backbone() && environment_.now() < pause_.get_end() &&
-         get_channel().recent_busy_ratio > kMinCongestedBusyRatio;
-}
+bool Face::is_congested() { return is_contended_backbone() && get_channel().is_congested; }
 
 bool Face::has_failed_since(LinkAddress neighbor, TimePoint time) {
   estimator_.add_statistics(device_.get_statistics());

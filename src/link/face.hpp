@@ -37,6 +37,8 @@ class Face {
   /// Returns true if such a radio is so busy with base layers that a message about anything else
   /// would only delay them.
   bool is_congested();
+  /// Sends the rest of the current batch in the video access category.
+  void expedite_batch() { category_ = AccessCategory::video; }
   ChannelEstimator& get_estimator() { return estimator_; }
   PauseController& get_pause() { return pause_; }
   /// See StationMonitor::has_failed_since().

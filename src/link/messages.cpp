@@ -20,6 +20,8 @@ constexpr std::uint8_t kListenerFlag = 1;
 constexpr std::uint8_t kRelayFlag = 2;
 constexpr std::uint8_t kCapturedBlocksFlag = 4;
 constexpr std::uint8_t kNeedsPartsFlag = 8;
+constexpr std::uint8_t kNoStatusFlag = 16;
+constexpr std::uint8_t kRepeatedRepairFlag = 32;
 constexpr std::uint8_t kStandingFlag = 128;
 /// A manifest's flags.
 constexpr std::uint8_t kLongBurstsFlag = 1;
@@ -150,7 +152,9 @@ Bytes encode_block_request(const BlockRequest& request) {
   writer.write_integer<std::uint8_t>(
       (request.is_listener ? kListenerFlag : 0) | (request.is_relay ? kRelayFlag : 0) |
       (request.has_captured_blocks ? kCapturedBlocksFlag : 0) |
-      (request.needs_parts ? kNeedsPartsFlag : 0) | (request.repeat_delay ? kStandingFlag : 0));
+      (request.needs_parts ? kNeedsPartsFlag : 0) | (request.repeat_delay ? kStandingFlag : 0) |
+      (request.needs_no_status ? kNoStatusFlag : 0) |
+      (request.is_repeated_repair ? kRepeatedRepairFlag : 0));
   write_milliseconds(writer, request.lifetime);
   writer.write_integer(request.viewer_count);
   for (const float bid : request.bids) writer.write_integer(encode_magnitude(bid));
@@ -182,6 +186,8 @@ std::optional<BlockRequest> decode_block_request(ByteSpan body) {
   request.is_relay = (capture_flags & kRelayFlag) != 0;
   request.has_captured_blocks = (capture_flags & kCapturedBlocksFlag) != 0;
   request.needs_parts = (capture_flags & kNeedsPartsFlag) != 0;
+  request.is_repeated_repair = (capture_flags & kRepeatedRepairFlag) != 0;
+  request.needs_no_status = (capture_flags & kNoStatusFlag) != 0;
   request.lifetime = read_milliseconds(reader);
   request.viewer_count = reader.read_integer<std::uint16_t>();
   for (float& bid : request.bids) bid = decode_magnitude(reader.read_integer<std::uint8_t>());

@@ -98,6 +98,12 @@ struct BlockRequest {
   /// and for each further one a segment duration later. With a zero `lifetime`, it cancels the
   /// sender's standing request, and the requests for all segments from this one up.
   std::optional<Duration> repeat_delay;
+  /// The sender assumes that the request is accepted, so only a refusal needs a status at once. It
+  /// counts only from a pole.
+  bool needs_no_status = false;
+  /// A repair of the first block of `missing` has not completed it. The sender may hold the next
+  /// repair symbols too, from other neighbours, so it asks for that block's packets themselves.
+  bool is_repeated_repair = false;
 
   /// Returns false if the request only asks again for lost packets.
   bool is_initial() const { return !has_manifest || sequence == 1; }

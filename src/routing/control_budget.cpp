@@ -1,3 +1,4 @@
+#include "base/knob.hpp"
 #include "routing/control_budget.hpp"
 
 #include <cmath>
@@ -39,7 +40,8 @@ bool is_sent_along_one_path(ControlClass control_class) {
 }
 
 /// These classes can wait, so they spend savings no faster than the channel has idle time.
-bool is_paced(ControlClass control_class) {
+bool is_paced(ControlClass control_class, bool is_congested) {
+  if (is_congested && (control_class == ControlClass::pole_route || (KNOB(PACE, 1) > 1 && control_class == ControlClass::flood))) return true;
   return control_class == ControlClass::query || control_class == ControlClass::discovery ||
          control_class == ControlClass::background;
 }
@@ -117,8 +119,9 @@ bool ControlBudget::try_charge(Neighbor destination, std::size_t size, ControlCl
   }
   bucket.spent_seconds =
       std::min(bucket.spent_seconds + seconds, to_seconds(kTuning.control_burst));
-  if (is_paced(control_class) || control_class == ControlClass::periodic) {
-    const double idle_ratio = std::max(1 - get_busy_ratio(face), kTuning.control_share);
+  const bool is_congested = KNOB(PACE, 1) && link_.get_channel(face).is_congested;
+  if (is_paced(control_class, is_congested) || control_class == ControlClass::periodic) {
+    const double idle_ratio = std::max(is_congested ? 0 : 1 - get_busy_ratio(face), kTuning.control_share);
     bucket.paced_until = std::max(bucket.paced_until, now - kTuning.max_update_interval) +
                          from_seconds(seconds / idle_ratio);
   }
@@ -162,7 +165,7 @@ Duration ControlBudget::estimate_wait(FaceId face, ControlClass control_class) {
                          (quota == bucket.quota_spent_until.end() || quota->second <= now);
   const double deficit = has_quota ? 0 : compute_deficit(bucket, control_class);
   return std::max({from_seconds(deficit / share), Duration{},
-                   is_paced(control_class) ? bucket.paced_until - now : Duration{}});
+                   is_paced(control_class, KNOB(PACE, 1) && link_.get_channel(face).is_congested) ? bucket.paced_until - now : Duration{}});
 }
 
 double ControlBudget::get_channel_share(FaceId face) const {

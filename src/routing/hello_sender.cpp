@@ -1,3 +1,4 @@
+#include "base/knob.hpp"
 #include "routing/hello_sender.hpp"
 
 #include "routing/hello.hpp"
@@ -24,6 +25,10 @@ HelloSender::HelloSender(Environment& environment, MessageLink& link, SecureLink
   }
   neighbors.add_observer([this](AdjacencyEvent event, const Adjacency& adjacency) {
     const FaceId face = adjacency.neighbor.face;
+    if (event == AdjacencyEvent::reachable && KNOB(CAMH, 1) && std::ranges::count_if(neighbors_.get_adjacencies(), [](const auto& item) { return item.second.is_reachable(); }) == 1 && link_.get_properties(face).is_backbone_radio()) {
+      started_at_ = environment_.now();
+      timers_[face].start_no_later_than(environment_.now() + 60ms);
+    }
     if (event == AdjacencyEvent::reachable && link_.get_properties(face).is_point_to_point)
       timers_[face].start_no_later_than(environment_.now() + kTuning.hello_interval);
   });
@@ -61,6 +66,9 @@ void HelloSender::broadcast_hello(FaceId face) {
   intervals_[face] =
       std::min(std::max(intervals_[face] * 3 / 2, compute_period(budget_.get_channel_share(face))),
                steady_intervals_[face]);
+  static thread_local int dummy; (void)dummy;
+  if (environment_.now() < started_at_ + from_seconds(KNOB(HT, 4)))
+    intervals_[face] = std::min(intervals_[face], std::max(from_seconds(KNOB(HI, 0.06)), compute_period(budget_.get_channel_share(face))));
   if (!records.empty()) {
     const Bytes header = encode_header(face);
     records.insert(records.begin(), header.begin(), header.end());

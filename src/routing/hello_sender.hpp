@@ -33,6 +33,7 @@ class HelloSender {
   ControlBudget& budget_;
   NodeId local_id_;
   std::function<Bytes(FaceId)> encode_hello_;
+  TimePoint started_at_ = environment_.now();
   std::vector<Duration> intervals_;
   std::vector<Duration> steady_intervals_;
   std::deque<Timer> timers_;

@@ -1,3 +1,4 @@
+#include "base/knob.hpp"
 #include "routing/load_exchange.hpp"
 
 #include "link/magnitude.hpp"
@@ -12,7 +13,7 @@ double compute_load_factor(const ChannelState& channel, double own_price) {
       std::min((queue.allocated_rate + queue.other_rate) * queue.service_seconds, 1.0);
   const double channel_factor = kTuning.idle_load_factor *
                                 std::pow(1 + price / kTuning.price_floor, kTuning.price_exponent) *
-                                std::exp(kTuning.busy_gain * channel.busy_ratio);
+                                std::exp(kTuning.busy_gain * channel.busy_ratio) * std::pow(std::max(1.0, 0.25 / std::max(1 - channel.busy_ratio, 0.04)), KNOB(BG, 1));
   return std::pow(channel_factor, channel.compute_locality()) *
          (1 + kTuning.utilization_weight * utilization * utilization);
 }

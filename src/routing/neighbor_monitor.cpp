@@ -1,3 +1,4 @@
+#include "base/knob.hpp"
 #include "routing/neighbor_monitor.hpp"
 
 #include <cmath>
@@ -62,7 +63,7 @@ void NeighborMonitor::expect_reply(Neighbor neighbor) {
   // On a busy channel, probes for every late reply would make the replies later still.
   const ChannelState& channel = link_.get_channel(neighbor.face);
   if (channel.contenders.can_be_many() &&
-      std::max(channel.busy_ratio, channel.recent_busy_ratio) > kMaxProbingBusyRatio &&
+      (std::max(channel.busy_ratio, channel.recent_busy_ratio) > kMaxProbingBusyRatio || (KNOB(PROBE, 1) && channel.is_congested)) &&
       environment_.now() <
           adjacency->last_heard_at + kTuning.missed_hello_limit * kTuning.hello_interval)
     return;

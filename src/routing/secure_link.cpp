@@ -1,3 +1,4 @@
+#include "base/knob.hpp"
 #include "routing/secure_link.hpp"
 
 namespace ridgecast::routing {
@@ -59,10 +60,11 @@ void SecureLink::send_with_retries(Neighbor neighbor, ByteSpan records,
   Bytes message = seal_unicast(adjacency->session, kAcknowledgeFlag, records);
   transmit_message(neighbor, message, control_class);
   const bool is_point_to_point = link_.get_properties(neighbor.face).is_point_to_point;
-  const Duration timeout = is_point_to_point
+  Duration timeout = is_point_to_point
                                ? kTuning.round_trip_timeout
                                : adjacency->estimator.get_reply_timeout() +
                                      link_.get_channel(neighbor.face).compute_saturation_delay();
+  if (link_.get_channel(neighbor.face).is_congested) timeout = std::max(timeout, from_seconds(KNOB(DGRAM, 1)));
   const TimePoint retransmit_at = environment_.now() + timeout;
   unacknowledged_[{neighbor, adjacency->session.sent_unicast_counter}] = {
       std::move(message), control_class, timeout, retransmit_at};

@@ -1,3 +1,4 @@
+#include "base/knob.hpp"
 #include "routing/stream_trees.hpp"
 
 #include <boost/container/flat_set.hpp>
@@ -42,6 +43,11 @@ Neighbor StreamTrees::select_parent(StreamId stream, const Route& route,
   const std::vector<Option> options = list_options(*tree, successors);
   const Option* parent = find_parent(*tree, options);
   const Option& best = find_cheapest(options);
+  if (!parent && KNOB(STICK, 0) > 0) {
+    for (const Option& option : options) {
+      if (option.adjacency->neighbor == tree->offered_parent && option.score < best.score + KNOB(STICK, 0) * best.link_cost) return *(tree->parent = option.adjacency->neighbor);
+    }
+  }
   if (parent && parent->adjacency->estimator.get_penalty_factor() <=
                     best.adjacency->estimator.get_penalty_factor()) {
     const double saving = parent->score - best.score;
@@ -69,8 +75,7 @@ bool StreamTrees::confirm_change(Tree& tree, bool has_saving) {
   }
   if (!tree.change_parent_at) {
     tree.change_parent_at =
-        environment_.now() + environment_.random.draw_duration(kTuning.maintenance_interval,
-                                                               kTuning.max_confirmation_time);
+        environment_.now() + environment_.random.draw_duration(from_seconds(KNOB(CMIN, 1)), from_seconds(KNOB(CMAX, 6)));
   }
   return environment_.now() >= *tree.change_parent_at;
 }
@@ -116,7 +121,7 @@ void StreamTrees::set_demand(StreamId stream, NodeId origin, double viewer_count
 void StreamTrees::append_offers(Bytes& records) {
   remove_unused_trees();
   std::vector<std::pair<TreeKey, Offer>> offers;
-  for (const auto& [key, tree] : trees_) {
+  for (auto& [key, tree] : trees_) {
     if (const auto offer = compute_offer(key.first, tree)) offers.emplace_back(key, *offer);
   }
 
@@ -135,7 +140,7 @@ void StreamTrees::append_offers(Bytes& records) {
     write_path(writer, offer.path);
     writer.write_integer(offer.parent);
     writer.write_var_number(offer.transit_penalty);
-    writer.write_integer<std::uint8_t>((is_listener_ ? kListenerFlag : 0) |
+    writer.write_integer<std::uint8_t>((is_listener_ && (offer.path.empty() || offer.path.front().is_carried) ? kListenerFlag : 0) |
                                        count_listeners(trees_.at(key)));
   }
   append_record(records, RecordType::tree_offers, value);
@@ -208,6 +213,11 @@ std::vector<StreamTrees::Option> StreamTrees::list_options(
     const double locality = link_.get_channel(option.adjacency->neighbor.face).compute_locality();
     option.score = estimate.added_cost -
                    locality * kTuning.shared_rate_value * link_cost * estimate.shared_rate;
+    if ((!parent || KNOB(VON, 2)) && option.path.size() > 1) {
+      const bool is_counted = option.adjacency->neighbor == tree.offered_parent;
+      const double count = std::max(option.path[1].candidate_count - (is_counted ? 1 - KNOB(VH, 0.3) : 0), 0.0);
+      option.score -= (parent ? KNOB(VON, 2) : KNOB(VW, 4)) * link_cost * std::pow(std::min(1.0, 1.0 * link_cost / option.link_cost), KNOB(VL, 0)) * estimate_relative_rate(tree.viewer_count) * count / (count + KNOB(VK, 4));
+    }
   }
   return options;
 }
@@ -228,25 +238,32 @@ const StreamTrees::Option& StreamTrees::find_cheapest(std::span<const Option> op
 }
 
 std::optional<StreamTrees::Offer> StreamTrees::compute_offer(NodeId origin,
-                                                             const Tree& tree) const {
+                                                             Tree& tree) const {
   const TimePoint now = environment_.now();
   // The origin's own offer lets even the first viewer choose a path by measured loss.
   if (origin == table_.get_local_id() && now < tree.carried_until) return Offer{};
   const Route* route = table_.find_route(origin);
   if (!table_.is_pole() || !route || !route->next_hop) return std::nullopt;
-  const auto options = list_options(tree, table_.list_successors(*route, {}));
+  auto options = list_options(tree, table_.list_successors(*route, {}));
+  // Offers spread from the origin faster if none waits for that of the cheapest successor.
+  if (KNOB(ANYO, 1) && !find_parent(tree, options) && std::ranges::any_of(options, &Option::has_offer))
+    std::erase_if(options, [](const Option& option) { return !option.has_offer; });
   const Option* parent = find_parent(tree, options);
   const Cost penalty = table_.get_transit_penalty(route->next_hop->estimator.get_loaded_cost());
-  if (!parent) {
-    const Option& best = find_cheapest(options);
-    return best.has_offer ? std::optional(Offer{best.path, 0, penalty}) : std::nullopt;
-  }
-  Offer offer{parent->path, to_short_id(parent->adjacency->get_id()), penalty};
+  const Option& chosen = parent ? *parent : find_cheapest(options);
+  tree.offered_parent.reset();
+  if (!parent && !chosen.has_offer) return std::nullopt;
+  tree.offered_parent = chosen.adjacency->neighbor;
+  Offer offer{chosen.path, to_short_id(chosen.adjacency->get_id()), penalty};
   TreeHop& hop = offer.path.front();
+  hop.candidate_count = std::min<std::ptrdiff_t>(
+      std::ranges::count(tree.offers, hop.receiver, [](const auto& item) { return item.second.parent; }),
+      TreeHop::kMaxCandidateCount);
+  if (!parent) return offer;
   // A child with two radios sends its offer on both.
   boost::container::flat_set<ShortId> children;
   for (const auto& [neighbor, other] : tree.offers) {
-    if (other.parent == hop.receiver && !other.path.empty())
+    if (other.parent == hop.receiver && !other.path.empty() && other.path.front().is_carried)
       children.insert(other.path.front().receiver);
   }
   hop.is_carried = true;

@@ -38,7 +38,7 @@ class StreamTrees {
   struct Offer {
     /// The path that the sender has, or would take.
     TreePath path;
-    /// The sender's parent, while the sender carries the stream.
+    /// The parent that the sender has, or would choose.
     ShortId parent = 0;
     /// See RouteTable::get_transit_penalty().
     Cost transit_penalty = 0;
@@ -50,6 +50,8 @@ class StreamTrees {
   struct Tree {
     boost::container::flat_map<Neighbor, Offer> offers;
     std::optional<Neighbor> parent;
+    /// The parent that this node's latest offer has named.
+    std::optional<Neighbor> offered_parent;
     std::optional<TimePoint> change_parent_at;
     double viewer_count = 0;
     std::uint8_t layer_count = 0;
@@ -74,7 +76,7 @@ class StreamTrees {
   std::vector<Option> list_options(const Tree& tree, std::span<const Candidate> successors) const;
   const Option* find_parent(const Tree& tree, std::span<const Option> options) const;
   static const Option& find_cheapest(std::span<const Option> options);
-  std::optional<Offer> compute_offer(NodeId origin, const Tree& tree) const;
+  std::optional<Offer> compute_offer(NodeId origin, Tree& tree) const;
   std::uint8_t count_listeners(const Tree& tree) const;
   void remove_unused_trees();
 

@@ -9,6 +9,7 @@ namespace {
 constexpr std::uint8_t kCarriedFlag = 0x80;
 constexpr std::uint8_t kJunctionFlag = 0x40;
 constexpr std::uint8_t kLayerCountMask = 0x07;
+constexpr int kCandidateCountShift = 3;
 
 }  // namespace
 
@@ -67,7 +68,8 @@ void write_path(ByteWriter<>& writer, const TreePath& path) {
   writer.write_integer<std::uint8_t>(path.size());
   for (const TreeHop& hop : path) {
     writer.write_integer<std::uint8_t>(hop.layer_count | (hop.is_carried ? kCarriedFlag : 0) |
-                                       (hop.is_junction ? kJunctionFlag : 0));
+                                       (hop.is_junction ? kJunctionFlag : 0) |
+                                       hop.candidate_count << kCandidateCountShift);
     writer.write_integer(hop.receiver);
     writer.write_integer(encode_magnitude(hop.cost));
     writer.write_integer(encode_magnitude(hop.viewer_count));
@@ -84,7 +86,8 @@ TreePath read_path(ByteReader& reader) {
                     (flags & kJunctionFlag) != 0,
                     decode_magnitude(reader.read_integer<std::uint8_t>()),
                     decode_magnitude(reader.read_integer<std::uint8_t>()),
-                    static_cast<std::uint8_t>(flags & kLayerCountMask)});
+                    static_cast<std::uint8_t>(flags & kLayerCountMask),
+                    static_cast<std::uint8_t>(flags >> kCandidateCountShift & TreeHop::kMaxCandidateCount)});
   }
   return path;
 }

@@ -24,6 +24,11 @@ struct TreeHop {
   float viewer_count = 0;
   /// The layers that the link carries, or 0 if unknown.
   std::uint8_t layer_count = 0;
+  /// How many neighbours have the receiver as their parent, or would choose it; at most
+  /// kMaxCandidateCount.
+  std::uint8_t candidate_count = 0;
+
+  static constexpr std::uint8_t kMaxCandidateCount = 7;
 };
 
 /// The hops from a node towards the origin. In a full path, the last stands for all further ones.

@@ -64,6 +64,23 @@ OperationHandle LiveEdgeTracker::find_live_edge(const StreamPtr& stream,
   return waiter;
 }
 
+std::optional<SegmentNumber> LiveEdgeTracker::find_rounded_edge(StreamId stream,
+                                                                SegmentNumber interval) const {
+  const auto found = feeds_.find(stream);
+  if (found == feeds_.end() || !found->second->edge) return std::nullopt;
+  const Feed& feed = *found->second;
+  const SegmentNumber offset = *feed.edge % interval;
+  if (environment_.now() >= feed.fresh_until + (interval - 1 - offset) * kSegmentDuration)
+    return std::nullopt;
+  return feed.edge;
+}
+
+void LiveEdgeTracker::prefetch_live_edge(const StreamPtr& stream) {
+  Feed* const feed = acquire_feed(stream->id);
+  if (feed != nullptr && !feed->query && (!feed->edge || environment_.now() >= feed->fresh_until))
+    query_live_edge(stream, *feed, kTuning.max_edge_age);
+}
+
 void LiveEdgeTracker::record_arrival(SegmentKey key, std::optional<TimePoint> published_at) {
   const auto found = feeds_.find(key.stream);
   if (found == feeds_.end()) return;
@@ -114,14 +131,14 @@ LiveEdgeTracker::Feed* LiveEdgeTracker::acquire_feed(StreamId stream) {
   return &feed;
 }
 
-void LiveEdgeTracker::query_live_edge(const StreamPtr& stream, Feed& feed) {
+void LiveEdgeTracker::query_live_edge(const StreamPtr& stream, Feed& feed, Duration lifetime) {
   feed.queried_at = environment_.now();
   feed.query = consumer_.find_live_edge(
-      stream, kTuning.query_timeout, [this, &feed](Result<SegmentNumber> result) {
+      stream, kTuning.query_timeout, [this, &feed, lifetime](Result<SegmentNumber> result) {
         if (result) {
           result = std::max(*result, feed.edge.value_or(0));
           feed.edge = *result;
-          feed.fresh_until = environment_.now() + kSegmentDuration;
+          feed.fresh_until = environment_.now() + lifetime;
         }
         while (!feed.waiters.empty()) feed.waiters.front().set_result(result);
         feed.query.reset();

@@ -17,6 +17,8 @@ class LiveEdgeTracker {
   [[nodiscard]] OperationHandle find_live_edge(const StreamPtr& stream,
                                                Callback<SegmentNumber> on_done);
   /// Reports that the base layer of `key` has arrived.
+  std::optional<SegmentNumber> find_rounded_edge(StreamId stream, SegmentNumber interval) const;
+  void prefetch_live_edge(const StreamPtr& stream);
   void record_arrival(SegmentKey key, std::optional<TimePoint> published_at);
   /// Reports that all the fetched layers of one segment arrived `elapsed` after its publication.
   void record_layer_transit_time(StreamId stream, Duration elapsed);
@@ -33,7 +35,7 @@ class LiveEdgeTracker {
 
   /// Returns null if the table is full.
   Feed* acquire_feed(StreamId stream);
-  void query_live_edge(const StreamPtr& stream, Feed& feed);
+  void query_live_edge(const StreamPtr& stream, Feed& feed, Duration lifetime = kSegmentDuration);
 
   Environment& environment_;
   Consumer& consumer_;

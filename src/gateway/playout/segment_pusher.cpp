@@ -34,6 +34,7 @@ SegmentPusher::SegmentPusher(const PageContext& context, PageLink& link,
   if (status.next_segment != player::kDefaultSegment)
     cursor_.move_to(status.next_segment, status.next_quarter);
   if (status.buffered_time > 0) cursor_.mark_started();
+  created_at_ = now();
   update_status(status);
 }
 
@@ -82,6 +83,7 @@ void SegmentPusher::advance() {
   if (is_request_answered_) request_.reset();
   is_request_answered_ = false;
   if (client_ && context_.cell->has_departed(*client_)) return link_.abort_connection();
+  if (!stream_) prefetch_live_edge();
   if (lookup_) return;
   if (now() < retry_at_) return timer_.start_at(retry_at_);
   if (!stream_) return resolve_stream();

@@ -75,6 +75,8 @@ class SegmentPusher {
   /// Skips or reports a segment that was refused as withdrawn, if the directory confirms that.
   void resume_after_refusal();
   void find_live_edge();
+  void prefetch_live_edge();
+  TimePoint created_at_ = TimePoint::min();
   /// Fetches the segment with which the page will probably start or go on, which saves a round
   /// trip.
   void fetch_predicted_segment();

@@ -1,5 +1,7 @@
 // The part of SegmentPusher that finds the live edge and applies the PlayoutCursor's live rules.
+#include "base/knob.hpp"
 #include "consumer/tuning.hpp"
+#include "content/naming.hpp"
 #include "gateway/playout/segment_pusher.hpp"
 #include "gateway/playout/tuning.hpp"
 
@@ -12,6 +14,17 @@ void SegmentPusher::find_live_edge() {
         lookup_.reset();
       });
   if (!is_refused()) fetch_predicted_segment();
+}
+
+void SegmentPusher::prefetch_live_edge() {
+  if (now() < created_at_ + from_seconds(KNOB(PRE, 1.5)) || context_.directory.is_ready() || !subscription_.is_live || !cursor_.has_position()) return;
+  const ndn::Name name = get_content_name(subscription_.name);
+  const auto head = context_.directory.find_head(name);
+  if (!head) return;
+  const Result<StreamPtr> stream =
+      context_.directory.find_stored_stream(compute_stream_id(name, head->version));
+  if (stream && (*stream)->is_running_feed() && context_.is_reachable((*stream)->origin))
+    context_.players.get_live_edges().prefetch_live_edge(*stream);
 }
 
 void SegmentPusher::update_target() {
@@ -33,7 +46,8 @@ void SegmentPusher::update_target() {
        .load = client_ ? context_.cell->forecast_load() : 0,
        .roam_time = get_roam_time(),
        .has_fallback = can_send_fallback(),
-       .max_part_count = get_max_part_count()},
+       .max_part_count = get_max_part_count(),
+       .is_backbone_overloaded = path.is_overloaded},
       is_following_live() && cursor_.has_started() ? std::optional(compute_live_delay())
                                                    : std::nullopt,
       now()));
@@ -115,6 +129,7 @@ SegmentNumber SegmentPusher::skip_uncached_segments(const LiveFeed& feed, Segmen
       now() + from_milliseconds(player::kMaxStartTime) - cursor_.get_target().min_delay;
   while (segment < edge && segment != predicted_segment_ &&
          (cursor_.get_target().min_delay < kTuning.max_edge_start_delay ||
+          (context_.transport.get_live_path(stream_->id).is_overloaded && (cursor_.has_position() || feed.get_capture_time(segment + 1) <= now() + from_seconds(1.5 - KNOB(SD, 5)))) ||
           feed.get_capture_time(segment + 1) <= max_capture_time) &&
          context_.transport.get_cached_layer_count({stream_->id, segment}) == 0)
     ++segment;
@@ -164,6 +179,15 @@ void SegmentPusher::on_live_edge(const Result<SegmentNumber>& edge) {
   }
   timer_.start_after(0s);
   live_edge_ = *edge;
+  if (const auto feed = find_live_feed(context_.transport, stream_->id);
+      KNOB(NEXT, 1) && feed && feed->path.is_overloaded && is_fast_path(feed->path) && cursor_.has_position() && subscription_.is_live && state_ == player::ViewerState::stalled && get_buffered_time() == 0s &&
+      now() < feed->get_capture_time(*edge + 4) && now() - feed->get_capture_time(cursor_.get_next_segment()) > cursor_.compute_max_delay(feed->path) &&
+      context_.transport.get_cached_layer_count({stream_->id, SegmentNumber((now() - feed->origin) / kSegmentDuration - 1)}) == 0) {
+    live_origin_ = feed->origin;
+    has_skipped_ = true;
+    cursor_.jump_to((now() - feed->origin - from_seconds(KNOB(NAGE, 0))) / kSegmentDuration);
+    return update_target();
+  }
   const Duration position = context_.players.get_live_edges().estimate_live_position(
       stream_, *edge, context_.transport.estimate_publication_time({stream_->id, *edge}));
   live_origin_ = now() - position;
@@ -184,6 +208,10 @@ void SegmentPusher::on_live_edge(const Result<SegmentNumber>& edge) {
         cursor_.has_position() && client_ &&
         context_.cell->get_load().potential > cell::kTuning.steering_load;
     if (!is_resuming_crowd) start = skip_uncached_segments(fast_feed, start, *edge);
+    if (KNOB(NEXT2, 0) && path.is_overloaded && cursor_.has_position() && get_buffered_time() == 0s && start == *edge &&
+        context_.transport.get_cached_layer_count({stream_->id, start}) == 0 &&
+        position < (*edge + 1) * kSegmentDuration + kTuning.max_edge_age)
+      start = std::max<SegmentNumber>(start, (position - from_seconds(KNOB(NAGE, 0))) / kSegmentDuration);
   } else if (!cursor_.has_started()) {
     // `live_origin_` stops soon after the newest segment, which a slow path delivers much later.
     const LiveFeed feed = find_live_feed(context_.transport, stream_->id).value_or(get_live_feed());

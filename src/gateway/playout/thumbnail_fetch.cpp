@@ -1,3 +1,4 @@
+#include "base/knob.hpp"
 #include "gateway/playout/thumbnail_fetch.hpp"
 
 #include "gateway/playout/tuning.hpp"
@@ -26,7 +27,9 @@ OperationHandle fetch_thumbnail_segment(Consumer& consumer, const Directory& dir
         {.stream = stream, .segment = segment, .layer_count = 1, .purpose = Purpose::transfer},
         on_done);
   };
-  if (stream->is_running_feed()) {
+  if (const auto edge = live_edges.find_rounded_edge(stream->id, kTuning.thumbnail_interval); edge && KNOB(THUMB, 1) && stream->is_running_feed()) {
+    fetch_base_layer(*edge);
+  } else if (stream->is_running_feed()) {
     operation->edge_query = live_edges.find_live_edge(stream, std::move(fetch_base_layer));
   } else {
     fetch_base_layer(directory.get_playback_start(*stream));

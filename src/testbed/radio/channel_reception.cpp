@@ -1,6 +1,9 @@
 // Rules 3 to 6: which receivers get the frames of a transmission that has just ended.
 
 #include "testbed/radio/channel.hpp"
+#include "link/messages.hpp"
+#include <cstdio>
+#include <cstdlib>
 
 namespace ridgecast::testbed {
 namespace {
@@ -12,6 +15,23 @@ void add_attempt(AirtimeUsage& usage, const ModelFrame& frame, RadioTime airtime
   if (!frame.is_retry) return;
   ++usage.retry_count;
   usage.retry_airtime += airtime;
+}
+
+void log_frame(const Radio& sender, const ModelFrame& frame, int index, RadioTime airtime, int outcome) {
+  static FILE* file = std::getenv("BB_TX") ? std::fopen(std::getenv("BB_TX"), "w") : nullptr;
+  if (!file || !frame.contents) return;
+  int type = 0; unsigned stream = 0; long segment = -2; int a = 0, b = 0, c = 0;
+  visit_messages(*frame.contents, [&](MessageType t, ByteSpan body) {
+    if (type != 0 || t == MessageType::credential) return;
+    type = int(t);
+    const auto set = [&](SegmentKey key) { stream = std::uint64_t(key.stream) % 10007; segment = int(key.segment); };
+    if (t == MessageType::block_symbol) { if (auto h = decode_symbol_header(body)) { set(h->key); a = h->layer; b = h->symbol >= h->packet_count; } }
+    else if (t == MessageType::manifest) { if (auto h = decode_manifest_header(body)) set(h->key); }
+    else if (t == MessageType::block_request) { if (auto h = decode_block_request(body)) { set(h->key); a = h->playback_layer_count; b = h->lifetime == 0s ? -1 : h->sequence; c = h->has_manifest + 2 * h->is_urgent + 4 * h->is_after_broadcast + 8 * h->repeat_delay.has_value(); } }
+    else if (t == MessageType::block_status) { if (auto h = decode_block_status(body)) { set(h->key); a = h->refusal.has_value(); } }
+    else if (t == MessageType::routing) { ByteReader r(body); r.read_integer<std::uint8_t>(); ByteReader q(r.read_element().value); a = q.has_more() ? q.read_element().type : 0; if (a == 13 && q.has_more() && q.read_element().type == 3) a = 3; }
+  });
+  std::fprintf(file, "%ld %u %d %d %ld %d %d %u %ld %d %d %d %d %d %u\n", long(sender.emission.start.count() / 1000), unsigned(sender.node), int(frame.destination), index, long(airtime.count() / 1000), outcome, type, stream, segment, a, b, c, int(frame.is_retry), int(frame.category), unsigned(frame.wire_size));
 }
 
 }  // namespace
@@ -51,6 +71,7 @@ void Channel::finish_broadcast(Radio& sender) {
   const RadioTime end = sender.emission.end;
   AirtimeUsage usage{.transmission_count = 1};
   add_attempt(usage, frame, end - start);
+  if (!is_access_) log_frame(sender, frame, 0, end - start, 0);
   update_neighbors(sender);
   recipients_.clear();
   for (const BroadcastReceiver& receiver : sender.receivers) {
@@ -133,6 +154,7 @@ void Channel::record_aggregate(Radio& sender) {
     const RadioTime frame_time = compute_frame_time(frame.wire_size, sender.emission_mbps);
     add_attempt(usage, frame, frame_time + overhead_share);
     usage.add_outcome(outcomes_[index], frame_time);
+    if (!is_access_) log_frame(sender, frame, index, frame_time + overhead_share, int(outcomes_[index]));
     if (index + 1 == outcomes_.size() ||
         sender.queue.get_selected_frame(index + 1).kind != frame.kind) {
       record_usage(sender, frame.destination, frame.kind, std::exchange(usage, {}));
@@ -143,6 +165,7 @@ void Channel::record_aggregate(Radio& sender) {
 void Channel::record_usage(Radio& sender, NodeIndex destination, FrameKind kind,
                            const AirtimeUsage& usage) {
   const bool is_broadcast = destination == kAllNodes;
+  if (!is_access_ && usage.failed_handshake_count > 0) log_frame(sender, sender.queue.get_selected_frame(0), 0, usage.airtime, 9);
   sender.counters.add_usage(is_broadcast, kind, usage);
   if (!is_broadcast && usage.frame_count > 0 && sender.device.has_transmit_status) {
     sender.counters.add_attempts(
