@@ -45,4 +45,25 @@ inline constexpr AccessEdca kAccessEdca{.pole = {{{1, 7, 15}, {2, 15, 1023}, {1,
                                         .phone = {2, 63, 1023}};
 static_assert(is_within_bounds(kAccessEdca));
 
+/// Returns `edca` with each parameter raised to its minimum in ETSI EN 301 893, as the rule
+/// `wmmrule ETSI` of wireless-regdb states them.
+constexpr AccessEdca apply_etsi_minimums(AccessEdca edca) {
+  constexpr AccessEdca kMinimums{.pole = {{{1, 7, 15}, {3, 15, 63}, {7, 15, 1023}}},
+                                 .phone = {3, 15, 1023}};
+  const auto raise_queue = [](EdcaParameters& queue, EdcaParameters minimum) {
+    queue = {std::max(queue.aifs_slot_count, minimum.aifs_slot_count),
+             std::max(queue.min_window, minimum.min_window),
+             std::max(queue.max_window, minimum.max_window)};
+  };
+  for (std::size_t index = 0; index < edca.pole.size(); ++index)
+    raise_queue(edca.pole[index], kMinimums.pole[index]);
+  raise_queue(edca.phone, kMinimums.phone);
+  return edca;
+}
+
+constexpr AccessEdca get_access_edca(bool has_etsi_minimums) {
+  return has_etsi_minimums ? apply_etsi_minimums(kAccessEdca) : kAccessEdca;
+}
+static_assert(is_within_bounds(get_access_edca(true)));
+
 }  // namespace ridgecast

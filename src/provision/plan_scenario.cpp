@@ -95,6 +95,7 @@ toml::table build_plan_scenario(const WifiPlan& plan, const PlanInputs& inputs,
   if (access_channels.back().is_2ghz())
     access.insert("unicast_mbps_2ghz", get_access_mbps(access_channels.back()));
   access.insert_or_assign("broadcast_mbps", kAccessBroadcastMbps);
+  access.insert_or_assign("etsi_minimums", plan.has_etsi_minimums);
   access.insert("max_stations", plan.settings.max_station_count);
   access.insert("interference_range_m", std::lround(plan.get_access_interference_range()));
 

@@ -10,6 +10,8 @@ namespace {
 constexpr std::uint32_t kDatabaseMagic = 0x52474442;
 constexpr std::uint32_t kDatabaseVersion = 20;
 constexpr std::uint8_t kUnsetRegion = 0, kEtsiRegion = 2;
+/// A rule starts with its length, and a short one has no such field.
+constexpr std::size_t kWmmPointerOffset = 18;
 enum RuleFlag : std::uint8_t { no_ofdm = 1, no_outdoor = 2, dfs = 4, no_initiation = 8 };
 
 /// 100 mW. This excludes Europe's 25 mW band for short-range devices, which cannot cover a cell.
@@ -41,7 +43,8 @@ struct RegulatoryRule {
 
 struct RegulatoryDomain {
   std::uint8_t radar_region = 0;
-  std::vector<RegulatoryRule> rules;
+  std::vector<RegulatoryRule> rules{};
+  bool has_wmm_rule = false;
 };
 
 template <typename Integer>
@@ -69,6 +72,8 @@ RegulatoryDomain find_domain(ByteSpan database, std::string_view country) {
       const std::size_t rule = read_pointer(rule_pointers + 2 * index);
       domain.rules.push_back({read_u8(rule + 1), read_u16(rule + 2), read_u32(rule + 4),
                               read_u32(rule + 8), read_u32(rule + 12)});
+      domain.has_wmm_rule |=
+          read_u8(rule) >= kWmmPointerOffset + 2 && read_pointer(rule + kWmmPointerOffset) != 0;
     }
     return domain;
   }
@@ -118,6 +123,12 @@ std::vector<LegalChannel> list_outdoor_channels(ByteSpan database, std::string_v
     }
   }
   return channels;
+}
+
+bool has_etsi_minimums(ByteSpan database, std::string_view country) {
+  // The database has no other WMM rule, and omits this one for half of ETSI's radar region.
+  const RegulatoryDomain domain = find_domain(database, country);
+  return domain.has_wmm_rule || domain.radar_region == kEtsiRegion;
 }
 
 }  // namespace ridgecast::provision

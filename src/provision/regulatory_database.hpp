@@ -23,4 +23,8 @@ struct LegalChannel : WifiChannel {
 /// Throws Failure if it is malformed or lacks `country`.
 std::vector<LegalChannel> list_outdoor_channels(ByteSpan database, std::string_view country);
 
+/// Returns true if radios in `country` must keep to ETSI's minimum EDCA parameters. Throws as
+/// list_outdoor_channels() does.
+bool has_etsi_minimums(ByteSpan database, std::string_view country);
+
 }  // namespace ridgecast::provision

@@ -91,15 +91,15 @@ std::string format_radio_settings(const WifiPlan& plan, const LegalChannel& chan
        {"key_hex", derive_shared_key(plan.settings.password, ssid)}});
 }
 
-std::string format_edca_settings() {
+std::string format_edca_settings(const AccessEdca& edca) {
   std::string text;
   // hostapd's queue 0 is voice.
-  for (unsigned number = 1; const EdcaParameters& queue : kAccessEdca.pole) {
+  for (unsigned number = 1; const EdcaParameters& queue : edca.pole) {
     text += fmt::format("{0}_aifs={1}\n{0}_cwmin={2}\n{0}_cwmax={3}\n{0}_burst=0\n",
                         fmt::format("tx_queue_data{}", number++), queue.aifs_slot_count,
                         queue.min_window, queue.max_window);
   }
-  const EdcaParameters& phone = kAccessEdca.phone;
+  const EdcaParameters& phone = edca.phone;
   return text + fmt::format("{0}_aifs={1}\n{0}_cwmin={2}\n{0}_cwmax={3}\n{0}_txop_limit=0",
                             "wmm_ac_be", phone.aifs_slot_count, std::bit_width(phone.min_window),
                             std::bit_width(phone.max_window));
@@ -126,15 +126,16 @@ std::map<std::string, std::string> format_wifi_files(const WifiPlan& plan,
                                                      const std::string& label) {
   const PlannedAccessPoint& access_point = plan.access_points_by_label.at(label);
   const WifiSettings& settings = plan.settings;
-  TemplateValues values{{"country", settings.country},
-                        {"bssid", access_point.bssid},
-                        {"edca_settings", format_edca_settings()},
-                        {"initial_window", fmt::to_string(kAccessInitialWindowFrames)},
-                        {"max_station_count", fmt::to_string(settings.max_station_count)},
-                        {"mesh_id", plan.mesh_id},
-                        {"backbone_radio", settings.backbone_radio},
-                        {"second_backbone_radio", settings.second_backbone_radio},
-                        {"access_radio", settings.access_radio}};
+  TemplateValues values{
+      {"country", settings.country},
+      {"bssid", access_point.bssid},
+      {"edca_settings", format_edca_settings(get_access_edca(plan.has_etsi_minimums))},
+      {"initial_window", fmt::to_string(kAccessInitialWindowFrames)},
+      {"max_station_count", fmt::to_string(settings.max_station_count)},
+      {"mesh_id", plan.mesh_id},
+      {"backbone_radio", settings.backbone_radio},
+      {"second_backbone_radio", settings.second_backbone_radio},
+      {"access_radio", settings.access_radio}};
   values.merge(list_address_values(plan, access_point.address_block));
   const auto format_backbone_unit = [](const char* interface) {
     return fill_template("ridgecast-backbone.service", {{"interface", interface}});

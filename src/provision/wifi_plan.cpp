@@ -60,13 +60,17 @@ PlannedAccessPoint plan_access_point(const WifiPlan& plan, std::size_t pole_inde
           plan.channels.get_access_channel(pole_index)};
 }
 
-std::vector<LegalChannel> load_usable_channels(const WifiSettings& settings,
-                                               const std::filesystem::path& database_path) {
+Bytes load_database(const std::filesystem::path& database_path) {
   if (!exists(database_path)) {
     throw_invalid_input("{} does not exist; install wireless-regdb or pass --regulatory-database",
                         database_path.string());
   }
-  auto channels = list_outdoor_channels(to_bytes(read_small_file(database_path)), settings.country);
+  const std::string text = read_small_file(database_path);
+  return {text.begin(), text.end()};
+}
+
+std::vector<LegalChannel> list_usable_channels(const WifiSettings& settings, ByteSpan database) {
+  auto channels = list_outdoor_channels(database, settings.country);
   for (const int number : settings.excluded_channels) {
     std::erase_if(channels, std::bind_front(&WifiChannel::overlaps, WifiChannel{number}));
   }
@@ -87,7 +91,9 @@ WifiPlan prepare_wifi_plan(const WifiSettings& settings, const std::filesystem::
   WifiPlan plan{settings};
   apply_defaults(plan.settings);
   plan.poles = number_poles(poles, plan.settings.numbered_labels);
-  plan.outdoor_channels = load_usable_channels(settings, database_path);
+  const Bytes database = load_database(database_path);
+  plan.outdoor_channels = list_usable_channels(settings, database);
+  plan.has_etsi_minimums = has_etsi_minimums(database, settings.country);
   plan.mesh_id = fmt::format("ridgecast-{:016x}", fmt::underlying(site.public_key.get_id()));
   if (settings.certificate_path.empty()) {
     plan.player_url =

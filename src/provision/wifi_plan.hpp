@@ -20,6 +20,8 @@ struct WifiPlan {
   WifiSettings settings;
   /// Those of the country, without `settings.excluded_channels`.
   std::vector<LegalChannel> outdoor_channels;
+  /// It holds for all bands, since `fleet` can change a pole's channel but not its hostapd.conf.
+  bool has_etsi_minimums = false;
   /// In the order in which they got their channels.
   std::vector<SurveyedPole> poles;
   ChannelPlan channels;

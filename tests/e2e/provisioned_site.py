@@ -44,7 +44,7 @@ def read_pole_config(site: Site, label: str) -> Any:
 
 def read_access_edca() -> list[list[int]]:
     """Returns AIFSN, CWmin, CWmax and the TXOP limit of the pole's three queues and of a phone."""
-    header = (ROOT / "src/link/access_edca.hpp").read_text()
+    header = (ROOT / "src/link/access_edca.hpp").read_text().partition("apply_etsi_minimums")[0]
     return [[*map(int, queue), 0] for queue in re.findall(r"{(\d+), (\d+), (\d+)}", header)]
 
 

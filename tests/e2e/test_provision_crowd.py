@@ -4,6 +4,7 @@ import tomllib
 from pathlib import Path
 from typing import Any
 
+import pytest
 from mesh import Site
 from programs import run_ridgecast, run_ridgecast_json
 from provisioned_site import TWO_POLES, provision_site, read_files, read_pole_config
@@ -80,6 +81,24 @@ def test_each_pole_gets_the_width_and_rate_of_its_own_band(site: Site) -> None:
         assert read_pole_config(site, label)["access_mbps"] == mbps
     access = tomllib.loads((directory / "plan.toml").read_text())["radio"]["access"]
     assert (access["unicast_mbps"], access["unicast_mbps_2ghz"]) == (150, 72)
+
+
+@pytest.mark.parametrize(
+    ("country", "has_etsi_minimums"), [("US", False), ("GB", True), ("RS", True), ("TC", True)]
+)
+def test_hostapd_and_the_simulation_keep_to_the_countrys_contention_rule(
+    site: Site, country: str, has_etsi_minimums: bool
+) -> None:
+    provision_site(site, TWO_POLES, "--country", country)
+    directory = site.directory / "poles"
+    lines = (directory / "gate/hostapd.conf").read_text().splitlines()
+    settings = dict(line.split("=", 1) for line in lines if line.startswith(("tx_", "wmm_ac")))
+    background = [settings[f"tx_queue_data3_{key}"] for key in ("aifs", "cwmin", "cwmax")]
+    assert background == (["7", "15", "1023"] if has_etsi_minimums else ["1", "7", "15"])
+    best_effort_waits = {settings["tx_queue_data2_aifs"], settings["wmm_ac_be_aifs"]}
+    assert best_effort_waits == {"3" if has_etsi_minimums else "2"}
+    access = tomllib.loads((directory / "plan.toml").read_text())["radio"]["access"]
+    assert access["etsi_minimums"] == has_etsi_minimums
 
 
 def test_a_crowd_that_nothing_serves_gets_the_cause_and_no_suggestion(site: Site) -> None:

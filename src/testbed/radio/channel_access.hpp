@@ -13,11 +13,18 @@ using EdcaTable = std::array<EdcaParameters, kQueueCount>;
 
 /// Rules 2 and 10: video, best effort, background, and broadcasts released at a DTIM beacon.
 inline constexpr EdcaTable kDefaultEdca{{{1, 7, 15}, {2, 15, 1023}, {6, 15, 1023}, {2, 15, 15}}};
-// Rule 16.
-inline constexpr EdcaTable kPoleAccessEdca{kAccessEdca.pole[0], kAccessEdca.pole[1],
-                                           kAccessEdca.pole[2], kDefaultEdca[kDtimQueue]};
-inline constexpr EdcaTable kPhoneAccessEdca{kAccessEdca.phone, kAccessEdca.phone, kAccessEdca.phone,
-                                            kAccessEdca.phone};
+
+/// Rule 16.
+struct AccessEdcaTables {
+  constexpr explicit AccessEdcaTables(const AccessEdca& edca)
+      : pole{edca.pole[0], edca.pole[1], edca.pole[2], kDefaultEdca[kDtimQueue]},
+        phone{edca.phone, edca.phone, edca.phone, edca.phone} {}
+
+  EdcaTable pole;
+  EdcaTable phone;
+};
+inline constexpr AccessEdcaTables kAccessEdcaTables{get_access_edca(false)};
+inline constexpr AccessEdcaTables kEtsiAccessEdcaTables{get_access_edca(true)};
 
 /// One radio's carrier sense, and the EDCA backoff of each of its queues.
 class ChannelAccess {

@@ -76,8 +76,11 @@ Radio& SiteNetwork::add_radio(NodeIndex node, std::uint16_t channel) {
     for (QueueIndex queue = 0; queue < kAccessCategoryCount; ++queue)
       radio.access.enable_queue(queue);
   }
-  if (!is_backbone)
-    radio.access.set_parameters(node < plan_.pole_count ? kPoleAccessEdca : kPhoneAccessEdca);
+  if (!is_backbone) {
+    const AccessEdcaTables& tables =
+        settings.has_etsi_minimums ? kEtsiAccessEdcaTables : kAccessEdcaTables;
+    radio.access.set_parameters(node < plan_.pole_count ? tables.pole : tables.phone);
+  }
   radio.accountant = &nodes_[node].accountants.at(radio.face);
   radio.position = plan_.nodes[node].get_position();
   if (node < plan_.pole_count && !is_backbone) {

@@ -86,13 +86,15 @@ struct RadioSettings {
   double obey_ratio = 0.8;
   /// hostapd's ap_max_inactivity, as `provision` sets it.
   Duration inactivity = 60s;
+  /// Rule 16: the EDCA parameters are those that `provision` writes for an ETSI country.
+  bool has_etsi_minimums = false;
 };
 BOOST_DESCRIBE_STRUCT(RadioSettings, (),
                       (range_m, interference_range_m, broadcast_mbps, unicast_mbps,
                        aggregation_frames, retry_limit, queue_frames, mtu, delay, loss,
                        rts_threshold, has_access_categories, has_transmit_status, dtim, dtim_frames,
                        max_stations, phone_links, beacon_loss, retune, doze, obey_ratio, inactivity,
-                       capture_ratio, capture_miss, rate_steps))
+                       capture_ratio, capture_miss, rate_steps, has_etsi_minimums))
 
 struct UplinkSettings {
   Position position;

@@ -88,7 +88,7 @@ void parse_access_radio(const TomlValue& table, RadioSettings& radio) {
   parse_radio(table,
               {"channels", "channels_2ghz", "unicast_mbps_2ghz", "dtim_ms", "dtim_frames",
                "max_stations", "phone_links", "beacon_loss_ms", "retune_ms", "doze_ms",
-               "obey_ratio", "inactivity_s", "rate_steps"},
+               "obey_ratio", "inactivity_s", "rate_steps", "etsi_minimums"},
               radio);
   radio.rate_steps = parse_rate_steps(table["rate_steps"]);
   table["dtim_ms"].read_duration(radio.dtim, {0, 10'000});
@@ -102,6 +102,7 @@ void parse_access_radio(const TomlValue& table, RadioSettings& radio) {
   table["doze_ms"].read_duration(radio.doze, {0, 600'000});
   table["obey_ratio"].read_number(radio.obey_ratio, kFractionRange);
   table["inactivity_s"].read_duration(radio.inactivity, {0, 1e6});
+  table["etsi_minimums"].read_boolean(radio.has_etsi_minimums);
 }
 
 void parse_radios(const TomlValue& table, SiteSettings& settings) {

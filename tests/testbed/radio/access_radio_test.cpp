@@ -95,8 +95,20 @@ TEST(AccessEdca, AppliesOnlyToAccessRadios) {
     return &static_cast<const Radio&>(site.get_port(node, face)).access.get_parameters();
   };
   EXPECT_EQ(get_table(0, 0), &kDefaultEdca);
-  EXPECT_EQ(get_table(0, 1), &kPoleAccessEdca);
-  EXPECT_EQ(get_table(1, 0), &kPhoneAccessEdca);
+  EXPECT_EQ(get_table(0, 1), &kAccessEdcaTables.pole);
+  EXPECT_EQ(get_table(1, 0), &kAccessEdcaTables.phone);
+}
+
+TEST(AccessEdca, AnEtsiSiteHasNoSecondVideoQueue) {
+  RateSite site({10});
+  site.plan.settings.access.has_etsi_minimums = true;
+  site.start_network();
+  const auto get_table = [&](NodeIndex node, FaceId face) {
+    return static_cast<const Radio&>(site.get_port(node, face)).access.get_parameters();
+  };
+  EXPECT_THAT(get_table(0, 1), ElementsAre(FieldsAre(1, 7, 15), FieldsAre(3, 15, 1023),
+                                           FieldsAre(7, 15, 1023), FieldsAre(2, 15, 15)));
+  EXPECT_THAT(get_table(1, 0)[kBestEffortQueue], FieldsAre(3, 63, 1023));
 }
 
 TEST(AccessEdca, SetsTheIdleWaitAndBothWindows) {
