@@ -1,5 +1,6 @@
 // Builds the media and ports of a site from its plan.
 
+#include "../../cell/knob.hpp"
 #include <numeric>
 
 #include "testbed/radio/channel_selection.hpp"
@@ -77,8 +78,9 @@ Radio& SiteNetwork::add_radio(NodeIndex node, std::uint16_t channel) {
       radio.access.enable_queue(queue);
   }
   if (!is_backbone) {
-    const AccessEdcaTables& tables =
-        settings.has_etsi_minimums ? kEtsiAccessEdcaTables : kAccessEdcaTables;
+    using U = std::uint16_t;
+    static const AccessEdcaTables custom{AccessEdca{{{{1, 7, U(KNOB(VMAX, 15))}, {std::uint8_t(KNOB(EA, 2)), U(KNOB(EMIN, 15)), U(KNOB(EMAX, 1023))}, {1, 7, U(KNOB(KMAX, 15))}}}, {2, U(KNOB(PMIN, 63)), U(KNOB(PMAX, 1023))}}};
+    const AccessEdcaTables& tables = settings.has_etsi_minimums ? kEtsiAccessEdcaTables : custom;
     radio.access.set_parameters(node < plan_.pole_count ? tables.pole : tables.phone);
   }
   radio.accountant = &nodes_[node].accountants.at(radio.face);
