@@ -3,6 +3,7 @@
 #include <cmath>
 #include <utility>
 
+#include "cell/knob.hpp"
 #include "cell/thinning.hpp"
 #include "content/playout_target.hpp"
 #include "link/airtime.hpp"
@@ -36,7 +37,7 @@ Admission Cell::admit_browser(const Client& client, double byte_rate, bool is_pl
   const TimePoint now = environment_.now();
   // A full pole that must lose a viewer takes one who is between two sessions, and freezes nobody.
   if (std::exchange(viewer->is_playing, is_playing) && !is_playing &&
-      get_load().get_min_current() > kTuning.shedding_load)
+      get_load().get_min_current() > KNOB(BETW, 1.06))
     viewer->byte_rate = 0;
   // A viewer that has only had sound is a newcomer to the picture.
   const bool is_upgrade = viewer->byte_rate > 0 && byte_rate > 2 * viewer->byte_rate;
@@ -67,6 +68,12 @@ Admission Cell::admit_browser(const Client& client, double byte_rate, bool is_pl
     // Refused viewers retry all the time, so they would also fill each peak of the measurement.
     if (is_newcomer && (has_low_slack() || (standing == Standing::refused && is_backlogged_)))
       load += compute_goodput_error(total_rate);
+    if (is_newcomer) load += std::max(0.0, balancer_.compute_shared_load(face_.get_properties().channel_id, KNOB(BN, 0), now) - shared_load_);
+    if (is_new) load -= KNOB(NEWB, 0);
+    if (standing == Standing::roaming) load -= KNOB(ROAMB, 0) + (has_low_slack() ? 0 : KNOB(ROAMS, 0) * shared_load_);
+    if ((standing == Standing::roaming || standing == Standing::interrupted) && !has_low_slack() && load - shared_load_ <= KNOB(OWN, -9)) load -= shared_load_;
+    if (KNOB(D, 0) && standing != Standing::refused && standing != Standing::interrupted && !is_admissible(standing, load, is_late()))
+      std::fprintf(stderr, "N %.1f p%d st%d load %.2f res %.2f sh %.2f late %d slack %.2f\n", to_seconds(now - started_at_), int(std::uint64_t(face_.get_properties().local_address) & 0xffff) - 1, int(standing), load, reserve, shared_load_, is_late(), std::min(9.0, to_seconds(slack_)));
     // A lone viewer can harm nobody.
     if (compute_load(other_rate) > 1e-9 && !is_admissible(standing, load, is_late())) {
       if (standing != Standing::refused && standing != Standing::interrupted && viewer->station &&
@@ -142,9 +149,9 @@ double Cell::compute_roaming_reserve() {
   // All phones count, so that the rate is known before the first ones play.
   const double playing_count = roam_count / potential_load;
   const double viewer_load = compute_load(kTuning.expected_byte_rate) - compute_load(0);
-  return std::min({kTuning.roaming_reserve_factor * std::sqrt(playing_count) * viewer_load,
-                   kTuning.max_roaming_reserve_ratio * excess_load,
-                   kTuning.roaming_load - kTuning.start_load});
+  return std::min({KNOB(RRF, 4) * std::sqrt(playing_count) * viewer_load,
+                   KNOB(RRR, 1.5) * excess_load,
+                   KNOB(RRM, 0.25)});
 }
 
 double Cell::forecast_demand() {
@@ -172,7 +179,7 @@ void Cell::update_thinning() {
   const double starting_count = std::min(
       starts_.get_count(now), static_cast<double>(viewers_.sum_viewers(now).waiting_count));
   thinning_start_ = find_thinning_start(viewers_, now, [&](double byte_rate) {
-    return compute_load(byte_rate + starting_count * kTuning.expected_byte_rate);
+    return compute_load(byte_rate + starting_count * kTuning.expected_byte_rate) - KNOB(THINB, 0) * (slack_ > from_seconds(KNOB(THINS, -9)));
   });
 }
 
@@ -270,7 +277,9 @@ Move Cell::choose_move(const Viewer& viewer, LinkAddress station) {
 }
 
 bool Cell::may_disassociate(LinkAddress station, CellLoad load) const {
-  return load.get_min_current() > kTuning.start_load ||
+  if (KNOB(A1, 0) == 2 && shared_load_ > 0.05) return false;
+  if (KNOB(A1, 0) == 1 && balancer_.has_neighbor_on_channel(face_.get_properties().channel_id)) return false;
+  return load.get_min_current() > KNOB(MAYD, 1) ||
          stations_.count_disassociations(station, environment_.now()) == 0;
 }
 
@@ -433,9 +442,9 @@ void Cell::on_station_event(const StationEvent& event) {
     // A playing phone has just spent its buffer on a retune, so it stays while thinning makes room.
     const bool is_playing = stations_.was_admitted_nearby(event.station, now);
     const CellLoad load = get_load();
-    if (is_playing ? load.get_min_current() > kTuning.start_load
+    if (is_playing ? load.get_min_current() > (had_departed ? KNOB(TURNR, KNOB(TURN, 1)) : KNOB(TURN, 1))
                    : may_disassociate(event.station, load))
-      try_turn_away(event.station, is_playing, kTuning.shedding_load);
+      try_turn_away(event.station, is_playing, KNOB(TURNL, 1.06));
     return;
   }
   if (stations_.has_departed(event.station)) return;
@@ -460,15 +469,20 @@ Bytes Cell::create_report() {
   if (!access_point) return {};
   const TimePoint now = environment_.now();
   shared_load_ = balancer_.compute_shared_load(access_point->channel_id,
-                                               face_.get_estimator().get_starvation(), now);
+                                               std::max(KNOB(B, 0), face_.get_estimator().get_starvation()), now);
   // The page of a phone on a failing link cannot connect, so record_transfer() never sees it. A
   // node has broadcasts to fall back on.
   for (const LinkAddress station :
        links_.record_statistics(face_.get_device().get_statistics().stations)) {
-    if (stations_.may_have_page(station)) try_move_starved_station(station);
+    if (stations_.may_have_page(station) && try_move_starved_station(station) && KNOB(A3, 0)) {
+      face_.get_estimator().record_starved_station(face_.get_pause().get_elapsed_time(now) >= 2s);
+      starved_until_ = now + kTuning.viewer_timeout;
+    }
   }
   const CellReport report{*access_point, get_load(), stations_.take_report_entries(now),
                           shared_load_};
+  if (KNOB(D, 0) && report.load.current > 0.5)
+    std::fprintf(stderr, "R %.1f p%d ch%d cur %.2f min %.2f pot %.2f sh %.2f node %.2f n %zu cap %.0f late %d slack %.2f busy %.2f rr %.2f\n", to_seconds(now - started_at_), int(std::uint64_t(access_point->address) & 0xffff) - 1, access_point->channel_id, report.load.current, report.load.get_min_current(), report.load.potential, shared_load_, node_airtime_, count_browsers(), kVideoBytesPerFrame / face_.get_channel().tcp_frame_seconds / 38500, is_late(), std::min(9.0, to_seconds(slack_)), face_.get_channel().busy_ratio, compute_roaming_reserve());
   const bool is_useful = !report.stations.empty() || balancer_.is_load_needed(report.load, now);
   return is_useful ? encode_cell_report(report) : Bytes();
 }

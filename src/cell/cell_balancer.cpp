@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "cell/knob.hpp"
 #include "cell/tuning.hpp"
 #include "link/site_limits.hpp"
 
@@ -16,7 +17,7 @@ double select_load(CellLoad load, bool is_playing) {
 }
 
 bool is_full(CellLoad load) {
-  return load.get_min_current() + kTuning.load_margin > kTuning.start_load;
+  return load.get_min_current() > KNOB(FULL, 0.92) || load.get_min_potential() > KNOB(POT, 99);
 }
 
 }  // namespace
@@ -72,11 +73,11 @@ double CellBalancer::compute_shared_load(std::uint16_t channel_id, double starva
   double busy_ratio = 0;
   for (const auto& [address, neighbor] : neighbors_) {
     if (now < neighbor.expiry && neighbor.access_point.channel_id == channel_id)
-      busy_ratio += neighbor.busy_ratio;
+      busy_ratio += neighbor.busy_ratio * std::max(starvation, neighbor.overlap > kUnknownOverlap ? KNOB(BO, 0) : 0);
   }
   // As in pure ALOHA, a hidden pole costs twice its airtime, and its phones and retries add half of
   // that.
-  return 3 * busy_ratio * starvation;
+  return KNOB(G, 3) * busy_ratio;
 }
 
 Move CellBalancer::choose_move(CellLoad load, MoveSubject phone, Random& random,
@@ -87,7 +88,7 @@ Move CellBalancer::choose_move(CellLoad load, MoveSubject phone, Random& random,
   const double min_load = std::clamp(load.potential, kTuning.spreading_load, kTuning.steering_load);
   move.is_renewal = move.candidates.empty() && !move.is_forced && previous != neighbors_.end() &&
                     now < previous->second.expiry && previous->second.load.potential > min_load &&
-                    random.draw_fraction() < kTuning.renewal_probability;
+                    random.draw_fraction() < KNOB(REN, 0.1);
   return move;
 }
 
@@ -111,11 +112,11 @@ Move CellBalancer::choose_departure(CellLoad load, MoveSubject phone, Random& ra
     overlap_sum += neighbor.overlap;
     const double neighbor_load =
         std::max(select_load(neighbor.load, is_playing) / phone.airtime_ratio,
-                 neighbor.is_exposed ? kTuning.exposed_load : 0);
-    const double margin = kTuning.request_margin_ratio * neighbor_load + kTuning.request_margin;
+                 neighbor.is_exposed ? (own_channel_id_ && has_neighbor_on_channel(*own_channel_id_) ? KNOB(A2, 0.85) : KNOB(EXP, 0.85)) : 0);
+    const double margin = KNOB(RMR, 0.05) * neighbor_load + kTuning.request_margin;
     const double excess = own_load - std::max(neighbor_load + margin, kTuning.spreading_load);
     // The lowest exponential variates are a weighted sample without replacement.
-    if (excess > 0 && !is_full(neighbor.load)) {
+    if (excess > 0 && (!is_full(neighbor.load) || (load.get_min_current() > KNOB(OVER, 99) && neighbor.load.get_min_current() < KNOB(OVERN, 1)))) {
       candidates.push_back({-std::log(1 - random.draw_fraction()) / (neighbor.overlap * excess),
                             excess, neighbor.access_point});
     }
@@ -125,7 +126,7 @@ Move CellBalancer::choose_departure(CellLoad load, MoveSubject phone, Random& ra
   std::ranges::sort(candidates, {}, &Candidate::rank);
   candidates.resize(std::min(candidates.size(), kMaxMoveCandidates));
   const double forced_excess =
-      phone.may_disassociate ? compute_excess(load, phone, kTuning.disassociation_load, now) : 0;
+      phone.may_disassociate ? compute_excess(load, phone, KNOB(DISL, 0.8), now) : 0;
   // Unless its way back is known, a phone may hear none of the neighbours, or only a full one.
   const double forced_gain = phone.previous_pole
                                  ? kTuning.request_gain
@@ -134,7 +135,7 @@ Move CellBalancer::choose_departure(CellLoad load, MoveSubject phone, Random& ra
   Move move{.is_forced = variate < forced_gain * forced_excess / own_load};
   if (!move.is_forced && !phone.is_request_due) return {};
   const double threshold =
-      move.is_forced ? 0 : random.draw_fraction() * own_load / kTuning.request_gain;
+      move.is_forced ? 0 : random.draw_fraction() * own_load / KNOB(RG, 4);
   for (const Candidate& candidate : candidates) {
     if (candidate.excess > threshold) move.candidates.push_back(candidate.access_point);
   }
@@ -162,7 +163,7 @@ double CellBalancer::compute_excess(CellLoad load, MoveSubject phone, double min
   if (min_load > 0 && weighted_current_load / overlap_sum > kTuning.start_load) return 0;
   // Above its capacity, this pole would shed a viewer instead.
   if (min_load > 0 && is_playing && load.get_min_current() <= kTuning.start_load &&
-      full_overlap_sum > kTuning.max_full_pole_probability * overlap_sum)
+      full_overlap_sum > KNOB(FULLP, 0.2) * overlap_sum)
     return 0;
   return select_load(load, is_playing) -
          std::max(weighted_load / overlap_sum + kTuning.load_margin, min_load);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include "cell/knob.hpp"
 
 namespace ridgecast::cell {
 namespace {
@@ -43,8 +44,8 @@ WindowShares QueueWindows::get_windows(bool is_channel_shared) const {
   // Windows in proportion to the delivered bytes make responses take equally long in both queues.
   const double ratio =
       std::clamp(background_share_ / (1 - background_share_), kMinBackgroundRatio, 1.0);
-  const double video_window = std::lerp(1.0, kMaxWindowSum, ratio) / (1 + ratio);
-  return {video_window, kBestEffortWindow, ratio * video_window};
+  const double video_window = std::lerp(1.0, KNOB(WSUM, kMaxWindowSum), ratio) / (1 + ratio);
+  return {video_window, KNOB(WBE, kBestEffortWindow), ratio * video_window};
 }
 
 }  // namespace ridgecast::cell

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cell/knob.hpp"
 #include "cell/tuning.hpp"
 
 namespace ridgecast::cell {
@@ -23,9 +24,9 @@ std::vector<LinkAddress> StationLinks::record_statistics(
     // Negative counts mean that the driver has restarted its counters.
     if (attempt_count == 0) {
       link.failed_sample_count = previous.failed_sample_count;
-    } else if (attempt_count > 0 && failure_count >= kTuning.link_failure_ratio * attempt_count) {
+    } else if (attempt_count > 0 && failure_count >= KNOB(LFR, 0.7) * attempt_count) {
       link.failed_sample_count = previous.failed_sample_count + 1;
-      if (link.failed_sample_count >= kTuning.link_failure_sample_count)
+      if (link.failed_sample_count >= KNOB(LFS, 4))
         failing_stations.push_back(sample.address);
     }
   }

@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <numeric>
+#include "../cell/knob.hpp"
 
 namespace ridgecast {
 namespace {
@@ -110,14 +111,14 @@ void AirtimeController::set_prices(AirtimeReport& report) {
           compute_pause_load();
   // Heavy base layers need idle time to get past senders that no pause reaches.
   if (channel_.neighbor_count > 0)
-    load_ += std::max(channel_.compute_base_airtime() - 2 * tuning_.heavy_base_airtime, 0.0);
+    load_ += (is_fast_mesh() ? KNOB(HB, 1) : 1) * std::max(channel_.compute_base_airtime() - 2 * tuning_.heavy_base_airtime, 0.0);
   // The price is proportional to the viewers nearby, so the load settles at the same point for any
   // audience. It has no state that could wind up.
   const double local_share = channel_.contenders.compute_local_share();
   const double viewer_count =
       report.viewer_count + channel_.neighbor_total.viewer_count +
       tuning_.viewers_per_contender * (1 - local_share) * channel_.contenders.count;
-  report.price = tuning_.hop_budget * viewer_count *
+  report.price = (is_fast_mesh() ? KNOB(HOP, 0.3) : channel_.neighbor_count == 0 ? KNOB(AHOP, 0.3) : 0.3) * viewer_count *
                  std::exp((std::min(load_, 2.0) - tuning_.target_load) / tuning_.price_scale);
   // A busy ratio cannot show demand beyond saturation, so the price rises faster just below it.
   const double idle_ratio = ChannelState::kMaxBusyRatio - busy_ratio +
@@ -140,7 +141,7 @@ void AirtimeController::set_prices(AirtimeReport& report) {
   // the first ones to be granted would exclude all later ones, whatever their audience.
   const double add_factor = foreign_factor_ * std::exp(tuning_.raise_margin / tuning_.price_scale);
   const double contention = std::clamp(3 * load_ / tuning_.contended_load - 2, 0.0, 1.0);
-  keep_factor_ = std::max(keep_factor_, contention * tuning_.keep_share * add_factor);
+  keep_factor_ = std::max(keep_factor_, contention * KNOB(KEEP, 0.3) * add_factor);
 }
 
 double AirtimeController::estimate_peak_busy_ratio() const {
@@ -263,7 +264,7 @@ double AirtimeController::compute_pause_ratio() const {
   const double busy_ratio = std::max(channel_.busy_ratio, channel_.neighbor_total.busy_ratio);
   const double weight =
       (busy_ratio - tuning_.min_priced_load) / (tuning_.target_load - tuning_.min_priced_load);
-  return channel_.pause_ratio * std::clamp(weight, 0.0, 1.0);
+  return KNOB(PR, 1) * channel_.pause_ratio * std::clamp(weight, 0.0, 1.0);
 }
 
 double AirtimeController::compute_pause_load() const {
@@ -291,13 +292,13 @@ double AirtimeController::compute_max_utilization(const Demand& demand, unsigned
   // needs the margin of a settled one.
   const double raise_margin = channel_.neighbor_count > 0 && !is_broadcast
                                   ? tuning_.raise_margin
-                                  : get_raise_margin(demand);
+                                  : get_raise_margin(demand) * (is_broadcast || channel_.is_shared ? 1 : KNOB(ARM, 1));
   const double margin =
       layer < demand.used_layer_count ? 0 : tuning_.add_utilization_margin + raise_margin;
   // A queue towards other poles must catch up after a fade, or all viewers behind it miss the top
   // layer. Beacons on a shared channel must keep room for the repair of collisions.
   const bool needs_room = is_broadcast || channel_.neighbor_count > 0;
-  return (needs_room ? tuning_.target_load : tuning_.max_utilization) - margin -
+  return (needs_room ? tuning_.target_load : KNOB(AMAX, 0.96)) - margin -
          compute_pause_load();
 }
 
@@ -313,7 +314,7 @@ double AirtimeController::compute_unit_charge(const Demand& demand, unsigned lay
   // small one's lower layer.
   const double frame_rate = sum_frame_rates(demand, 0, layer + 1);
   const double charged_rate =
-      is_fast_mesh() ? std::sqrt(frame_rate * demand.frame_rates[0]) : frame_rate;
+      is_fast_mesh() ? (KNOB(POW, 0) ? demand.frame_rates[0] * std::pow(frame_rate / demand.frame_rates[0], KNOB(POW, 0)) : std::sqrt(frame_rate * demand.frame_rates[0])) : frame_rate;
   return charged_rate * get_copy_count(demand, is_broadcast) *
          get_queue(channel_, is_broadcast).frame_seconds * demand.copy_shares[layer];
 }

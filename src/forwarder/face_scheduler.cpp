@@ -1,3 +1,4 @@
+#include "../cell/knob.hpp"
 #include "forwarder/face_scheduler.hpp"
 
 #include <bit>
@@ -264,6 +265,9 @@ Duration FaceScheduler::measure_lateness() {
   const TimePoint now = environment_.now();
   const double busy_ratio = face_.get_channel().recent_busy_ratio;
   Duration lateness{};
+  if (face_.get_properties().is_backbone_radio()) {
+    for (BaseWait& wait : waits) wait.deadline = std::max(wait.deadline, now + from_seconds(KNOB(MS, 0)));
+  }
   for (const BaseWait& wait : waits)
     lateness = std::max(lateness, PauseController::compute_lateness(wait, busy_ratio, now));
   return lateness;

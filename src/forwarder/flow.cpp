@@ -1,6 +1,7 @@
 #include "forwarder/flow.hpp"
 
 #include <utility>
+#include "../cell/knob.hpp"
 
 namespace ridgecast {
 namespace {
@@ -93,11 +94,11 @@ void Flow::apply_grant(const Demand& demand, const Grant& grant, bool is_paused,
     const bool is_first = std::exchange(dropped_at_, now) < now - 3 * tuning.raise_delay;
     const Duration delay = kind_ == FlowKind::pole && is_paused && is_first
                                ? tuning.short_raise_delay
-                               : tuning.raise_delay;
+                               : from_seconds(kind_ == FlowKind::pole ? KNOB(RD, 15) : KNOB(BRD, 15));
     raise_at_ = std::max(raise_at_, now + random.draw_duration(delay, 2 * delay));
   }
   if (std::exchange(has_missed_layer_, false))
-    raise_at_ = now + random.draw_duration(2 * tuning.raise_delay, 3 * tuning.raise_delay);
+    raise_at_ = now + random.draw_duration(from_seconds(KNOB(MISS, 30)), from_seconds(1.5 * KNOB(MISS, 30)));
   if (is_dropped || demand.bids[top_layer] > grant.charges[top_layer]) {
     drop_at_ = TimePoint::max();
   } else if (drop_at_ == TimePoint::max()) {
