@@ -171,8 +171,9 @@ void Cell::update_thinning() {
   // In a wave of starts, whole base layers for the first viewers would make the last ones late.
   const double starting_count = std::min(
       starts_.get_count(now), static_cast<double>(viewers_.sum_viewers(now).waiting_count));
+  const double margin = slack_ > kTuning.thinning_slack ? 0 : kTuning.load_margin;
   thinning_start_ = find_thinning_start(viewers_, now, [&](double byte_rate) {
-    return compute_load(byte_rate + starting_count * kTuning.expected_byte_rate);
+    return compute_load(byte_rate + starting_count * kTuning.expected_byte_rate) + margin;
   });
 }
 

@@ -15,9 +15,7 @@ double select_load(CellLoad load, bool is_playing) {
   return is_playing ? load.current : load.potential;
 }
 
-bool is_full(CellLoad load) {
-  return load.get_min_current() + kTuning.load_margin > kTuning.start_load;
-}
+bool is_full(CellLoad load) { return load.get_min_current() + kTuning.load_margin > kTuning.start_load; }
 
 }  // namespace
 
@@ -128,7 +126,7 @@ Move CellBalancer::choose_departure(CellLoad load, MoveSubject phone, Random& ra
       phone.may_disassociate ? compute_excess(load, phone, kTuning.disassociation_load, now) : 0;
   // Unless its way back is known, a phone may hear none of the neighbours, or only a full one.
   const double forced_gain = phone.previous_pole
-                                 ? kTuning.request_gain
+                                 ? kTuning.return_gain
                                  : kTuning.disassociation_gain * std::min(1.0, overlap_sum);
   const double variate = phone.is_move_planned ? 0 : random.draw_fraction();
   Move move{.is_forced = variate < forced_gain * forced_excess / own_load};

@@ -76,15 +76,16 @@ struct Tuning {
   unsigned link_failure_sample_count = 4;
   /// A playing phone is disassociated only if it is at most this likely to choose a full pole.
   double max_full_pole_probability = 0.2;
-  /// The probability of a move at each opportunity, for each unit of relative excess. About one
-  /// request in four succeeds, and every disassociation does, so the loop gain is at most 1. Few
-  /// phones have a known way back, so those are disassociated with the higher gain.
-  double request_gain = 4;
+  /// The probability of a move at each opportunity, for each unit of relative excess. Most requests
+  /// fail, and every disassociation succeeds (journal/crowd-spreading.md). Few phones have a known
+  /// way back, so those are disassociated with `return_gain`.
+  double request_gain = 10;
+  double return_gain = 4;
   double disassociation_gain = 0.75;
   /// A phone follows a request for about a minute, and a crowd that was moved together would return
   /// together. So at each opportunity, a phone from a fuller neighbour is asked to stay with this
   /// probability (journal/adaptive-delay.md).
-  double renewal_probability = 0.1;
+  double renewal_probability = 0.25;
   /// Live delays allow for this much more load, if the open pages could add it.
   double max_forecast_growth = 0.3;
   /// A transfer is slow once it has taken this long, and this many times as long as the usual one.
@@ -99,7 +100,9 @@ struct Tuning {
 
   /// The newest viewers get thinned base layers as far as whole ones would exceed this load. The
   /// admission limits above apply to the load with all of them thinned (journal/thinned-base.md).
-  double thinning_load = 0.9;
+  double thinning_load = 0.98;
+  /// With less slack, thinning leaves `load_margin` more of the capacity for buffers to refill.
+  Duration thinning_slack = 2200ms;
   /// The encoder's nominal thinned rate, relative to its base rate.
   double min_thinned_share = 2.0 / 3;
   /// The part of a base layer's airtime that thinning does not lower: waking the phone, and the

@@ -82,10 +82,10 @@ TEST_F(CellBalancerTest, NamesOnlyEmptierNeighbors) {
   report_load(3, {1.2, 1.2});
   EXPECT_THAT(count_moves({0.9, 0.9}, false).candidates,
               testing::ElementsAre(testing::Pair(1, 10'000)));
-  // The excess is 0.4 - 1.05 x 0.3 - 0.02, and the probability 4 x 0.065 / 0.4.
+  // The excess is 0.36 - 1.05 x 0.3 - 0.02, and the probability 10 x 0.025 / 0.36.
   EXPECT_THAT(
-      count_moves({0.4, 0.4}, true).candidates,
-      testing::ElementsAre(testing::Pair(1, testing::AllOf(testing::Gt(6200), testing::Lt(6800)))));
+      count_moves({0.36, 0.36}, true).candidates,
+      testing::ElementsAre(testing::Pair(1, testing::AllOf(testing::Gt(6650), testing::Lt(7250)))));
 }
 
 TEST_F(CellBalancerTest, MovesAFastPhoneOnlyToAMuchEmptierNeighbor) {

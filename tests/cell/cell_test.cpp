@@ -161,6 +161,19 @@ TEST_F(CellTest, AViewerThatWasShedResumesBeforeOneThatNeverPlayed) {
   EXPECT_TRUE(admit_viewer(99, /*is_playing=*/true));
 }
 
+TEST_F(CellTest, ThinsANearlyFullRadioOnlyWhileItsSlackIsShort) {
+  ASSERT_EQ(count_admissions(0, 94), 94);
+  for (std::uint64_t id = 0; id < 94; ++id) cell.record_thinned_share({ViewerId{id}, {}}, 0.75);
+  const auto is_thinning_at = [&](Duration slack) {
+    cell.record_slack(slack);
+    cell.update_thinning();
+    return cell.is_thinning();
+  };
+  EXPECT_FALSE(is_thinning_at(3s));
+  EXPECT_TRUE(is_thinning_at(1s));
+  EXPECT_FALSE(is_thinning_at(3s));
+}
+
 TEST_F(CellTest, NodesLeaveAMarginForTheirRetries) {
   cell.set_node_airtime(0.85 / kTuning.node_airtime_factor);
   EXPECT_TRUE(cell.admit_node(0.01));
