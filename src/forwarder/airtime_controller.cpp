@@ -64,7 +64,7 @@ Allocation AirtimeController::allocate_airtime() {
   allocation.transfer_share = compute_transfer_share(allocation.report);
   allocation.handover_share =
       std::max(allocation.transfer_share,
-               tuning_.max_handover_share * compute_slack_factor(allocation.report));
+               std::max([] { static const double v = getenv("HO_FLOOR") ? atof(getenv("HO_FLOOR")) : 0; return v; }(), [] { static const double v = getenv("HO_MAX") ? atof(getenv("HO_MAX")) : 0.4; return v; }() * compute_slack_factor(allocation.report)));
   allocation.has_idle_airtime =
       std::max(channel_.busy_ratio, channel_.neighbor_total.busy_ratio) < tuning_.target_load;
   allocation.spare_frame_rate =

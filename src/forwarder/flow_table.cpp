@@ -128,6 +128,8 @@ LayerValues FlowTable::compute_upstream_bids(StreamId stream, bool is_last_hop) 
   if (!is_last_hop || is_live) return sum;
   const double weight = std::min(sum[0], options_.tuning.max_clip_bid);
   for (double& bid : sum) bid *= weight;
+  sum[1] = std::max(sum[1], std::min(sum[1] * [] { static const double v = getenv("LV1") ? atof(getenv("LV1")) : 1; return v; }(), [] { static const double v = getenv("LV1") ? atof(getenv("LV1")) : 1; return v; }()));
+  sum[2] = std::max(sum[2], std::min(sum[2] * [] { static const double v = getenv("LV2") ? atof(getenv("LV2")) : 1; return v; }(), [] { static const double v = getenv("LV2") ? atof(getenv("LV2")) : 1; return v; }()));
   return sum;
 }
 

@@ -359,6 +359,10 @@ class Forwarder final : public SegmentTransport {
     if (is_live) capture_.extend_capture();
     entry.is_listener = is_live && capture_.is_working() && entry.segment_number != kAnySegment &&
                         published_at > environment_.now() - kMaxRequestLifetime;
+    if ([] { static const double v = getenv("HO_CAP") ? atof(getenv("HO_CAP")) : 0; return v; }() > 0 && options_.use_capture && !is_live && entry.merge_terms().is_handover) {
+      capture_.extend_capture();
+      entry.is_listener = capture_.is_working();
+    }
     entry.state.is_relayed = std::ranges::any_of(faces_, [&](const auto& face) {
       return face->flows.has_pole_flow(entry.get_key().stream);
     });

@@ -292,9 +292,10 @@ std::optional<UnicastQueue::Batch> UnicastQueue::plan_batch(UnicastDelivery& del
   if (layer > 0 && is_playback && face_.get_properties().is_backbone_radio() &&
       !face_.get_properties().is_access)
     face_.get_pause().record_channel(face_.get_channel(), now);
-  if (layer > 0 && is_channel_saturated(face_))
+  const bool is_exempt = !is_playback && terms.is_handover && ([] { static const bool v = getenv("HO_FEEDS"); return v; }() || delivery.get_entry().state.stream->kind == StreamKind::clip) && [] { static const double v = getenv("HO_PAUSE") ? atof(getenv("HO_PAUSE")) : 0; return v; }() > 0;
+  if (layer > 0 && !(is_exempt && [] { static const double v = getenv("HO_PAUSE") ? atof(getenv("HO_PAUSE")) : 0; return v; }() > 1) && is_channel_saturated(face_))
     start = std::max(start, now + PauseController::kCheckInterval / 2);
-  if (layer > 0 || !is_playback) start = std::max(start, face_.get_pause().get_end());
+  if (!is_exempt && (layer > 0 || !is_playback)) start = std::max(start, face_.get_pause().get_end());
   if (layer > 0 && !is_playback && !(terms.is_urgent && has_idle_airtime_))
     start = std::max(start, get_pacer(terms).get_next_time());
   if (const PendingEntry& entry = delivery.get_entry();
@@ -318,6 +319,8 @@ std::optional<UnicastQueue::Batch> UnicastQueue::plan_batch(UnicastDelivery& del
     // A feed cannot be published again, as a clip can.
     if (terms.is_handover && delivery.get_entry().state.stream->is_running_feed())
       batch.rank.first = -1;
+    else if (terms.is_handover && [] { static const double v = getenv("HO_ORDER") ? atof(getenv("HO_ORDER")) : 0; return v; }() > 0)
+      batch.rank.second = TimePoint{} + 1ms * (delivery.get_entry().state.stream->version % 100000000) * 100 + 1us * delivery.get_entry().segment_number;
   } else if (layer == 0) {
     batch.rank.second = get_due_time(delivery);
     // Whatever is late then freezes the fewest viewers. Similar audiences keep the deadline order.
