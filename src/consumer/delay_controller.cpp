@@ -4,7 +4,10 @@
 
 #include "base/live_path.hpp"
 
+#include <fmt/format.h>  // EXP
+#define KNOB(name, value) ([] { static const double v = std::getenv(#name) ? std::atof(std::getenv(#name)) : (value); return v; }())  // EXP
 namespace ridgecast {
+thread_local std::string g_terms;  // EXP
 namespace {
 
 /// A peak falls by 1 s in about a minute.
@@ -66,7 +69,8 @@ Duration multiply_time(Duration time, double factor) {
 /// Returns how far the delay must go towards the longest, from 0 to 1, because an outage that only
 /// the longest covers is likely.
 double compute_exposure(const DeliveryConditions& conditions) {
-  if (conditions.roam_time >= kMaxRoamTime) return 1;
+  if (conditions.roam_time >= kMaxRoamTime || KNOB(EXPOSED, 0) != 0) return 1;
+  if (KNOB(LONG, 0) == 0) return 0;
   return std::clamp(
       (conditions.link_count - kShortPathLinkCount) / (kLongPathLinkCount - kShortPathLinkCount),
       0.0, 1.0);
@@ -80,10 +84,10 @@ void DecayingPeak::record_sample(Duration sample, TimePoint now) {
 }
 
 Duration DecayingPeak::get_peak(TimePoint now) const {
-  return std::max(peak_ - multiply_time(now - recorded_at_, kPeakDecayRate), 0us);
+  return std::max(peak_ - multiply_time(now - recorded_at_, KNOB(DECAY, 0.015)), 0us);
 }
 
-TransitEstimator::TransitEstimator(TimePoint now) : layer_mean_(kInitialLayerTransitTime) {
+TransitEstimator::TransitEstimator(TimePoint now) : layer_mean_(from_seconds(KNOB(INIT, 1.1))) {
   base_peak_.record_sample(kInitialPeakTransitTime, now);
 }
 
@@ -93,15 +97,15 @@ void TransitEstimator::record_base_transit_time(Duration elapsed, TimePoint now)
 
 void TransitEstimator::record_layer_transit_time(Duration elapsed) {
   const Duration error = std::min(elapsed, LivePath::kMaxTransitTime) - layer_mean_;
-  layer_sample_count_ = std::min(layer_sample_count_ + 1, kLayerSampleCount);
+  layer_sample_count_ = std::min(layer_sample_count_ + 1, int(KNOB(SAMPLES, 8)));
   layer_mean_ += error / layer_sample_count_;
   layer_deviation_ += layer_sample_count_ == 1
                           ? multiply_time(layer_mean_, kInitialDeviationShare)
-                          : (std::chrono::abs(error) - layer_deviation_) / kLayerSampleCount;
+                          : (std::chrono::abs(error) - layer_deviation_) / int(KNOB(SAMPLES, 8));
 }
 
 Duration TransitEstimator::estimate_layer_transit_time() const {
-  return layer_mean_ + multiply_time(layer_deviation_, kLayerDeviationFactor);
+  return layer_mean_ + multiply_time(layer_deviation_, KNOB(DEV, 3)) + from_seconds(KNOB(ADD, 0));
 }
 
 void DelayController::record_transfer(Duration elapsed, TimePoint now) {
@@ -110,39 +114,39 @@ void DelayController::record_transfer(Duration elapsed, TimePoint now) {
 
 void DelayController::record_interruption(Duration delay, bool has_stalled, TimePoint now) {
   interrupted_delay_.record_sample(
-      std::min(delay + (has_stalled ? kStallPenalty : kRoamPenalty), PlayoutTarget::kMaxDelay),
+      std::min(delay + (has_stalled ? kStallPenalty : from_seconds(KNOB(ROAMP, 0.2))), PlayoutTarget::kMaxDelay),
       now);
 }
 
 void DelayController::record_late_layers(Duration delay, TimePoint now) {
-  interrupted_delay_.record_sample(std::min(delay + kPeakMargin, PlayoutTarget::kMaxDelay), now);
+  interrupted_delay_.record_sample(std::min(delay + from_seconds(KNOB(LATE, 0.3)), PlayoutTarget::kMaxDelay), now);
 }
 
 PlayoutTarget DelayController::compute_target(const DeliveryConditions& conditions,
                                               std::optional<Duration> current_delay,
                                               TimePoint now) const {
   const double excess_load = std::max(conditions.load - kIdleLoad, 0.0);
-  const Duration queue_time = multiply_time(kReservePerLoad, excess_load);
+  const Duration queue_time = multiply_time(kReservePerLoad, excess_load * KNOB(RESV, 1));
   const double exposure = compute_exposure(conditions);
-  const unsigned part_count = fixed_delay_ || conditions.load > kMaxPartLoad || exposure == 1
+  const unsigned part_count = fixed_delay_ || conditions.load > KNOB(PARTLOAD, 0.3) || exposure == 1
                                   ? 1
                                   : conditions.max_part_count;
   const Duration burst_time =
       std::clamp(conditions.burst_time / part_count - queue_time, 0us, kMaxBurstTime);
   const Duration mesh_time =
       std::max(conditions.transit_time + kPeakMargin,
-               std::min(conditions.layer_transit_time, kMaxLayerTransitTime));
+               std::min(conditions.layer_transit_time, from_seconds(KNOB(CAP, 2.4) - KNOB(CAPLOAD, 0) * excess_load)));
   const Duration last_hop_time =
-      std::max(kMinReserve + queue_time + multiply_time(burst_time, kBurstMargin),
+      std::max(kMinReserve + queue_time + multiply_time(burst_time, KNOB(BURSTM, 1.5)),
                transfer_time_.get_peak(now) + kPeakMargin);
   // A busy radio carries few enhancement layers, so its allowance counts from the base layer.
   const Duration busy_time = conditions.transit_time + kPeakMargin + kMinReserve +
-                             multiply_time(kDelayPerLoad, excess_load);
+                             multiply_time(kDelayPerLoad, excess_load * KNOB(LOAD, 1));
   const Duration capture_time = kSegmentDuration / part_count;
   const Duration roam_reserve =
       conditions.has_fallback ? 0s : std::max(conditions.roam_time - kMinRoamTime, 0us);
   const Duration outage_time =
-      std::max(conditions.transit_time + conditions.roam_time,
+      std::max(conditions.transit_time + conditions.roam_time + from_seconds(KNOB(OUT, 0)),
                kMinOutageTime + multiply_time(conditions.peak_transit_time, kOutagePerTransitTime));
   const Duration path_delay =
       capture_time +
@@ -161,13 +165,14 @@ PlayoutTarget DelayController::compute_target(const DeliveryConditions& conditio
       PlayoutTarget::kMaxReserve);
   const Duration start_delay =
       capture_time + conditions.transit_time +
-      std::max(reserve, std::max(conditions.roam_time, kMinRoamTime) - kMaxStartDeficit);
+      std::max(reserve, std::max(conditions.roam_time, kMinRoamTime) - from_seconds(KNOB(DEFICIT, 0.2)));
+  if (KNOB(TRACE, 0) != 0) g_terms = fmt::format("{:.2f} {:.2f} {:.2f} {:.2f} {:.1f} {:.2f} {:.2f} {:.2f} {:.2f} {:.2f} {:.2f} {:.2f} {:.2f} {:.2f} {}", to_seconds(delay), to_seconds(conditions.transit_time), to_seconds(conditions.peak_transit_time), to_seconds(conditions.layer_transit_time), conditions.link_count, to_seconds(burst_time), conditions.load, to_seconds(conditions.roam_time), to_seconds(mesh_time), to_seconds(last_hop_time), to_seconds(busy_time), to_seconds(outage_time), to_seconds(interrupted_delay_.get_peak(now)), to_seconds(reserve), part_count);  // EXP
   return {.delay = delay,
           .reserve = reserve,
           .burst_time = burst_time,
           .start_wait = std::max(kMinFirstPlayTime, reserve * 3 / 4),
           .min_delay = fixed_delay_.value_or(
-              std::min(delay, std::max(start_delay, exposure_delay - kMaxExposedStartDeficit))),
+              std::min(delay, std::max({start_delay, std::min<Duration>(delay - from_seconds(KNOB(HOLD, 9)), 4550ms), exposure_delay - from_seconds(KNOB(EXDEF, 1))}))),
           .part_count = part_count,
           .roam_time = conditions.roam_time};
 }

@@ -187,7 +187,7 @@ void PartRelay::erase_expired_parts() {
 
 unsigned choose_offered_part_count(unsigned upstream_count, unsigned previous_count,
                                    const ChannelState& channel) {
-  const double max_airtime = kMaxOfferAirtime * (previous_count > 1 ? 1 : kResumeRatio);
+  const double max_airtime = (std::getenv("OFFER") ? std::atof(std::getenv("OFFER")) : kMaxOfferAirtime) * (previous_count > 1 ? 1 : kResumeRatio);
   return channel.compute_base_airtime() < max_airtime ? upstream_count : 1;
 }
 

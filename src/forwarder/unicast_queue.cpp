@@ -8,6 +8,7 @@
 #include "link/airtime.hpp"
 #include "link/site_limits.hpp"
 
+#define KNOB(name, value) ([] { static const double v = std::getenv(#name) ? std::atof(std::getenv(#name)) : (value); return v; }())  // EXP
 namespace ridgecast {
 namespace {
 
@@ -302,7 +303,7 @@ std::optional<UnicastQueue::Batch> UnicastQueue::plan_batch(UnicastDelivery& del
     start = std::max(start, entry.state.burst.next_at);
   if (layer > 0 && is_playback && is_burst_source(delivery))
     start = std::max(start, *delivery.get_entry().segment->published_at +
-                                layer * layer_interval_ / delivery.get_entry().part_count);
+                                std::chrono::round<Duration>((KNOB(L1, 1) + (layer - 1) * KNOB(LINT, 1)) * layer_interval_) / delivery.get_entry().part_count);
   if (start > now) {
     face_.schedule_poll(start);
     return std::nullopt;

@@ -8,6 +8,7 @@
 #include "consumer/playout_cursor.hpp"
 #include "gateway/playout/tuning.hpp"
 
+#define KNOB(name, value) ([] { static const double v = std::getenv(#name) ? std::atof(std::getenv(#name)) : (value); return v; }())  // EXP
 namespace ridgecast::gateway {
 namespace {
 
@@ -157,7 +158,7 @@ class PlayoutService::SharedFetch {
     if (!published_at || requested_at_ >= *published_at) return;
     const bool has_all_layers = segment.layers.size() == stream_->layer_kbps.size();
     const Duration next_layer_time =
-        has_all_layers ? 0s : kTuning.next_layer_time / PartId::decode_number(number).count;
+        has_all_layers ? 0s : from_seconds(KNOB(NEXT, 0.25)) / PartId::decode_number(number).count;
     // One late part costs the rest of its segment a layer, so the slowest stands for all.
     layer_transit_time_ =
         std::max(layer_transit_time_, std::optional(arrived_at - *published_at + next_layer_time));

@@ -6,6 +6,8 @@
 #include "content/naming.hpp"
 #include "gateway/playout/tuning.hpp"
 
+#include <fmt/format.h>  // EXP
+namespace ridgecast { extern thread_local std::string g_terms; }  // EXP
 namespace ridgecast::gateway {
 
 using player::ViewerState;
@@ -408,6 +410,7 @@ SegmentMessage SegmentPusher::create_header(SegmentSlice slice) const {
 
 void SegmentPusher::record_sent_segment(const SegmentMessage& header,
                                         std::span<const ReceivedPart> parts) {
+  if (!g_terms.empty() && is_following_live()) fmt::print(stderr, "T {:.2f} {} {} {} {} {} {} {:.2f} {:.2f} {:.2f} {} {} {} {} {} {}\n", to_seconds(now() - TimePoint{}), fmt::ptr(&context_), client_ ? static_cast<std::uint64_t>(client_->id) : 0, static_cast<std::uint64_t>(stream_->id) % 9973, header.number, static_cast<int>(state_), sent_slice_ ? 0 : 1, to_seconds(cursor_.get_buffer_end() - now()), to_seconds(compute_live_delay() - header.playback.start_offset), to_seconds(now() - get_live_feed().get_capture_time(header.number + 1)), header.layer_count, subscription_.received_layer_count, context_.transport.get_cached_layer_count({stream_->id, header.number}), context_.transport.get_layer_ceiling(*stream_), fallback_ ? 1 : 0, g_terms);  // EXP
   const SegmentSlice slice = header.playback.slice;
   check_late_layers(
       header.layer_count,

@@ -60,7 +60,7 @@ double SegmentPusher::get_load() const { return client_ ? context_.cell->get_loa
 bool SegmentPusher::is_radio_idle() const { return client_ && get_load() < kTuning.idle_load; }
 
 Duration SegmentPusher::get_roam_time() const {
-  return client_ ? context_.roam_times.get_roam_time() : 0s;
+  return client_ ? std::max(context_.roam_times.get_roam_time(), now() > TimePoint{} + from_seconds(KNOB(ROAMAT, 0)) ? from_seconds(KNOB(ROAM, 0)) : 0s) : 0s;
 }
 
 bool SegmentPusher::can_send_fallback() const {
@@ -74,7 +74,7 @@ void SegmentPusher::check_fallback() {
       subscription_.revision != stream_->revision ||
       get_buffered_time() < get_target().get_enhancement_reserve() + cell::kTuning.window_time)
     return;
-  if (const Duration excess = get_buffered_time() - get_roam_time() - kTuning.fallback_lead;
+  if (const Duration excess = get_buffered_time() - get_roam_time() - from_seconds(KNOB(LEAD, 0.1));
       excess > 0s)
     return timer_.start_no_later_than(now() + excess);
   std::optional<Segment> segment =
