@@ -363,10 +363,12 @@ bool Cell::has_departed(const Client& client) {
   return viewer != nullptr && viewer->station && stations_.has_departed(*viewer->station);
 }
 
-std::optional<TimePoint> Cell::find_association_time(const Client& client) const {
+void Cell::record_page_silence(const Client& client, Duration silence) {
   const Viewer* viewer = viewers_.find_viewer(client.id);
-  if (viewer == nullptr || !viewer->station) return std::nullopt;
-  return stations_.find_association_time(*viewer->station);
+  if (viewer == nullptr || !viewer->station) return;
+  // One phone can use any number of IP addresses, so its sample has its radio's address as the key.
+  if (const auto associated_at = stations_.find_association_time(*viewer->station))
+    roam_times_.record_arrival(*viewer->station, *associated_at - (environment_.now() - silence));
 }
 
 CellLoad Cell::get_load() {
@@ -446,6 +448,7 @@ void Cell::on_station_event(const StationEvent& event) {
 void Cell::on_report(ByteSpan bytes) {
   const std::optional<CellReport> report = decode_cell_report(bytes);
   if (!report) return environment_.counters.increment("drop.malformed_cell_report");
+  roam_times_.record_report(*report);
   const std::vector<LinkAddress> departures = stations_.record_report(*report, environment_.now());
   for (const LinkAddress station : departures) disassociate_station(station);
   environment_.counters.increment("cell.departures", departures.size());
@@ -468,8 +471,9 @@ Bytes Cell::create_report() {
     if (stations_.may_have_page(station)) try_move_starved_station(station);
   }
   const CellReport report{*access_point, get_load(), stations_.take_report_entries(now),
-                          shared_load_};
-  const bool is_useful = !report.stations.empty() || balancer_.is_load_needed(report.load, now);
+                          shared_load_, roam_times_.take_report_entries()};
+  const bool is_useful = !report.stations.empty() || !report.roam_gaps.empty() ||
+                         balancer_.is_load_needed(report.load, now);
   return is_useful ? encode_cell_report(report) : Bytes();
 }
 

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "cell/cell_balancer.hpp"
+#include "cell/roam_time_estimator.hpp"
 #include "cell/station_ledger.hpp"
 #include "cell/station_links.hpp"
 #include "cell/viewer_table.hpp"
@@ -86,12 +87,10 @@ class Cell {
   /// much browsers' slack has fallen short since the previous call, or a neighbour's interference.
   Duration take_lateness();
   bool has_departed(const Client& client);
-  /// Returns the radio address that the latest message of `client` came from.
-  std::optional<LinkAddress> find_station(const Client& client) const {
-    const Viewer* viewer = viewers_.find_viewer(client.id);
-    return viewer != nullptr ? viewer->station : std::nullopt;
-  }
-  std::optional<TimePoint> find_association_time(const Client& client) const;
+  /// Reports that the page of `client` had heard no pole for `silence` when it connected.
+  void record_page_silence(const Client& client, Duration silence);
+  /// Returns the buffer that a change of pole takes in this area.
+  Duration get_roam_time() const { return roam_times_.get_roam_time(); }
 
   Face& get_face() { return face_; }
   CellLoad get_load();
@@ -157,6 +156,7 @@ class Cell {
   StationLedger stations_;
   StationLinks links_;
   CellBalancer balancer_;
+  RoamTimeEstimator roam_times_;
   TimePoint started_at_ = environment_.now();
   double node_airtime_ = 0;
   /// What hidden poles on this channel add to the load.

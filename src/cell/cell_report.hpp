@@ -19,6 +19,9 @@ struct CellLoad {
 /// A 31-bit hash of a station's address.
 enum class StationTag : std::uint32_t {};
 StationTag compute_station_tag(LinkAddress station);
+/// A 24-bit hash of a station's address.
+enum class RoamKey : std::uint32_t {};
+RoamKey compute_roam_key(LinkAddress station);
 
 /// What a pole tells its neighbours about its access radio.
 struct CellReport {
@@ -28,6 +31,12 @@ struct CellReport {
     /// The time since it associated, rounded up; absent beyond 25 s.
     std::optional<Duration> age;
   };
+  /// See RoamTimeEstimator.
+  struct RoamGap {
+    RoamKey key{};
+    /// It is sent in units of 50 ms, up to 6.35 s.
+    Duration gap{};
+  };
 
   AccessPointId access_point;
   CellLoad load;
@@ -35,6 +44,7 @@ struct CellReport {
   std::vector<Station> stations;
   /// The part of `load` that stands for other poles on the channel.
   double shared_load = 0;
+  std::vector<RoamGap> roam_gaps;
 };
 
 Bytes encode_cell_report(const CellReport& report);

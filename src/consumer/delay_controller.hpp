@@ -1,7 +1,9 @@
 #pragma once
 
-#include "consumer/roam_time_estimator.hpp"
+#include <optional>
+
 #include "content/playout_target.hpp"
+#include "content/roam_time.hpp"
 
 namespace ridgecast {
 

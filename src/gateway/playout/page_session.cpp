@@ -79,13 +79,8 @@ void PageSession::on_text(std::string_view text) {
   if (needs_answer) asked_at_ = now;
   if (!client_) return;
   context.cell->record_page(*client_, /*is_waiting=*/!is_inactive);
-  // One phone can use any number of IP addresses, so its sample has its radio's address as the key.
-  const auto station = context.cell->find_station(*client_);
-  if (const auto associated_at = context.cell->find_association_time(*client_);
-      station && associated_at && message->status.silence_time > 0)
-    context.roam_times.record_arrival(
-        static_cast<std::uint64_t>(*station),
-        *associated_at - (now - from_milliseconds(message->status.silence_time)));
+  if (message->status.silence_time > 0)
+    context.cell->record_page_silence(*client_, from_milliseconds(message->status.silence_time));
   if (!was_watching && from_milliseconds(message->status.waited_time) > kSegmentDuration)
     context.cell->record_stalled_page(*client_);
   // A page that has just stopped watching is about to tap something else.
@@ -155,7 +150,6 @@ PageService::PageService(Node& node, PlayerService& players,
                players,
                node.get_cell(),
                std::bind_front(is_reachable, std::ref(node)),
-               roam_times_,
                [&node](NodeId origin) { return node.get_router().count_added_links(origin, {}); },
                fixed_live_delay},
       // The other pages get the change with their next message or timer, which spreads its airtime.

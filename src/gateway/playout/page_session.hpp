@@ -77,7 +77,6 @@ class PageService {
   void check_catalog();
 
   Node& node_;
-  RoamTimeEstimator roam_times_;
   PageContext context_;
   CatalogFeed catalog_;
   WaiterList<PageSession> sessions_;

@@ -23,7 +23,6 @@ struct PageContext {
   /// Null if there is no access radio.
   cell::Cell* cell;
   std::function<bool(NodeId)> is_reachable;
-  RoamTimeEstimator& roam_times;
   /// Returns about how many links the route to a node has.
   std::function<double(NodeId)> count_links;
   /// If it is set, every live page starts and stays at this delay, whatever it must fetch for that.

@@ -60,7 +60,7 @@ double SegmentPusher::get_load() const { return client_ ? context_.cell->get_loa
 bool SegmentPusher::is_radio_idle() const { return client_ && get_load() < kTuning.idle_load; }
 
 Duration SegmentPusher::get_roam_time() const {
-  return client_ ? std::max(context_.roam_times.get_roam_time(), now() > TimePoint{} + from_seconds(KNOB(ROAMAT, 0)) ? from_seconds(KNOB(ROAM, 0)) : 0s) : 0s;
+  return client_ ? std::max(context_.cell->get_roam_time(), now() > TimePoint{} + from_seconds(KNOB(ROAMAT, 0)) ? from_seconds(KNOB(ROAM, 0)) : 0s) : 0s;
 }
 
 bool SegmentPusher::can_send_fallback() const {
