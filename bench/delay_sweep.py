@@ -21,7 +21,7 @@ add("f1", "O", "S", "M", "A", "S HOLD=0.1", "S SAMPLES=24")
 add("f1:p2 f1:p4", "S", "A")
 add("f1:p4", "A L1=0 DEV=1.5 LATE=0.1")
 add("jd", "O LONG=1", "S", "N")
-add("of:s1 of:s2", "O", "S")
+add("of:s1", "O", "S")
 add("rp:s1 rp:s2 rp:s3", "S", "N", "S EXDEF=0.3")
 add("rp:s1:fixed rp:s2:fixed rp:s3:fixed", "S")
 add("ms:s1 ms:s2", "O", "S", "M", "N", "A")
@@ -47,7 +47,7 @@ def run(spec, variant):
         open(f"{directory}/s.toml", "w").write(text)
         try:
             subprocess.run([sys.argv[1], "simulate", f"{directory}/s.toml", "-o", f"{directory}/o", "--seed", seed, "--skip-audit", "--threads",
-                            str(THREADS.get(name, 1))], env=environment, capture_output=True, timeout=175)
+                            str(THREADS.get(name, 1))], env=environment, capture_output=True, timeout=200)
             s = json.load(open(f"{directory}/o/summary.json"))
             print(f"{spec} {variant}|{s['good_session_ratio']:.4f} {s['admitted_good_ratio']:.3f} {s['played_kbps']['mean']:.0f} "
                   f"{s['live_delay_s']['p50']:.2f} {s['layer_switches_per_min']['mean']:.1f} {s['startup_s']['p50']:.2f}", flush=True)
