@@ -1,33 +1,33 @@
 #!/usr/bin/env python3
 """Experiment: runs one sixth of a sweep of the live delay's tuning variables on 32 cores."""
 import json, os, re, subprocess, sys, tempfile, threading, time
-S = "L1=0.4 LINT=0"
-M = S + " NEXT=0.1 CAP=2.0 LOAD=0.6"
+S = "L1=0.5 LINT=0.25"
+M = "NEXT=0.1 CAP=2.0 LOAD=0.6"
 N = M + " RESV=0.6 BURSTM=1.2"
-A = S + " NEXT=0 CAP=1.8 LOAD=0.5 RESV=0.6 DEV=2.5 BURSTM=1.2"
-V = dict(O="", S=S, M=M, N=N, A=A)
+A = "NEXT=0 CAP=1.7 LOAD=0.5 RESV=0.6 DEV=2.5 BURSTM=1.2"
+V = dict(O="", S=S, M=M, N=N, A=A, SM=S + " " + M, SN=S + " " + N, SA=S + " " + A)
 jobs = []
 def add(specs, *variants):
     jobs.extend((spec, variant) for spec in specs.split() for variant in variants)
-add("ff:d90", "S", "S L1=0", "S L1=1", "S NEXT=0", "S DEV=2", "S SAMPLES=24", "S CAP=1.8", "S LOAD=0.6", "S RESV=0.6",
-    "S HOLD=0.1", "S DECAY=0.03", "M", "N", "N DEV=2.3 SAMPLES=16", "N CAP=1.6", "N CAPLOAD=2", "A", "A HOLD=0.1",
-    "A LATE=0.15 ROAMP=0.1", "A LOAD=0.3 RESV=0.4")
-add("ff:d90:fixed", "S")
-add("ff:d90:p2", "S", "S OFFER=0.12", "N")
-add("ff:d90:s2", "O", "S", "M", "N", "A", "N L1=1")
-add("pf:s11 pf:s12 pf:s13", "S", "M", "A", "M HOLD=0.1", "M OUT=0.5 LEAD=0.5")
-add("pf:s11:fixed pf:s12:fixed pf:s13:fixed", "S")
-add("f1", "O", "S", "M", "A", "S HOLD=0.1", "S SAMPLES=24")
-add("f1:p2 f1:p4", "S", "A")
-add("f1:p4", "A L1=0 DEV=1.5 LATE=0.1")
-add("jd", "O LONG=1", "S", "N")
-add("of:s1", "O", "S")
-add("rp:s1 rp:s2 rp:s3", "S", "N", "S EXDEF=0.3")
-add("rp:s1:fixed rp:s2:fixed rp:s3:fixed", "S")
-add("ms:s1 ms:s2", "O", "S", "M", "N", "A")
-add("mf fr", "O", "M", "N", "A")
+add("ff:d90", "S", "O NEXT=0", "O DEV=2", "O SAMPLES=24", "O CAP=1.7", "O LOAD=0.6", "O RESV=0.6",
+    "O HOLD=0.1", "O DECAY=0.03", "M", "N", "SN", "N DEV=2.3 SAMPLES=16", "N CAP=1.5", "N CAPLOAD=2", "A", "SA", "SA HOLD=0.1",
+    "SA LATE=0.1 ROAMP=0.1", "SA CAP=1.3 LATE=0.1")
+add("ff:d90:fixed", "O")
+add("ff:d90:p2", "O", "O OFFER=0.12", "SN")
+add("ff:d90:s2", "O", "S", "N", "SN", "A", "SA")
+add("pf:s11 pf:s12 pf:s13", "O", "S", "SN", "SA", "S HOLD=0.1")
+add("pf:s11:fixed pf:s12:fixed pf:s13:fixed", "O")
+add("f1", "O", "S", "SN", "SA", "S HOLD=0.1", "S SAMPLES=24")
+add("f1:p2 f1:p4", "S", "SA")
+add("f1:p4", "SA CAP=1.2 DEV=1.5 LATE=0.1")
+add("jd", "O LONG=1", "O", "SN")
+add("of:s1", "O", "SN")
+add("rp:s1 rp:s2 rp:s3", "O", "N", "O EXDEF=0.3")
+add("rp:s1:fixed rp:s2:fixed rp:s3:fixed", "O")
+add("ms:s1 ms:s2", "O", "M", "SN", "SA")
+add("mf fr", "O", "M", "SN", "SA")
 add("ab:s1 ab:s2 ab:s3 ob:s1 ob:s2", "O", "S")
-add("jb jl js sb sr", "O", "S")
+add("jb:s1 jb:s2 jl js sr", "O", "N")
 NAMES = dict(ff="festival-full", f1="festival-1000", pf="peak-faults", jd="jam-detour", of="open-festival", rp="reluctant-phones",
              ms="main-stage", mf="main-stage-failure", fr="front-row", ab="arrival-burst", ob="overloaded-backbone",
              jb="jammed-bridge", jl="jammed-landing", js="jammed-shortcut", sb="slow-backbone", sr="single-radio")
