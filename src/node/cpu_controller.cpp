@@ -5,6 +5,8 @@
 #include "cell/tuning.hpp"
 #include "content/stream.hpp"
 
+#include <cstdlib>
+#define ENVD(n,d) ([]{static const double v=getenv(n)?atof(getenv(n)):(d);return v;}())
 namespace ridgecast {
 namespace {
 
@@ -56,7 +58,7 @@ void CpuController::update_limits() {
       std::min(to_seconds(overload_time_ - previous_time) / to_seconds(elapsed), 1.0);
 
   CpuLimits& limits = environment_.cpu_limits;
-  if (std::isinf(limits.browser_byte_rate)) {
+  if (std::isinf(limits.browser_byte_rate) || level_ > kMinLevel) {
     level_ += kLayerGain * (kTargetOverloadRatio - overload_ratio) * to_seconds(elapsed);
     level_ = std::clamp(level_, kMinLevel, kMaxLevel);
   }
@@ -64,7 +66,7 @@ void CpuController::update_limits() {
   limits.is_capture_allowed = level_ >= 1;
   // With no browser to serve, transfers yield only enough for the loop to catch up at times.
   const bool should_yield =
-      level_ < 1 && (get_browser_byte_rate_() > 0 || base_overload_ratio_ > kSpareOverloadRatio);
+      level_ < 1 && (ENVD("Y",0) > 0 || get_browser_byte_rate_() > 0 || base_overload_ratio_ > kSpareOverloadRatio);
   limits.transfer_interval = should_yield ? kTransferInterval : 0s;
   if (level_ < kMaxLayerCount) environment_.counters.increment("cpu.limited_ms", elapsed / 1ms);
   base_overload_ratio_ = std::lerp(base_overload_ratio_, level_ == kMinLevel ? overload_ratio : 0,
@@ -75,12 +77,13 @@ void CpuController::update_limits() {
 void CpuController::update_admission(double overload_ratio, Duration elapsed) {
   CpuLimits& limits = environment_.cpu_limits;
   double& capacity = limits.browser_byte_rate;
-  const bool is_full = base_overload_ratio_ > kFullOverloadRatio;
+  const bool is_full = base_overload_ratio_ > ENVD("F",0.75);
   const std::uint64_t low_buffer_count = environment_.counters.get_value(kLowBufferCounter);
   if (std::exchange(low_buffer_count_, low_buffer_count) != low_buffer_count)
     draining_until_ = updated_at_ + kSegmentDuration;
   limits.is_late = base_overload_ratio_ > kLateOverloadRatio && updated_at_ < draining_until_;
-  if (!is_full && std::isinf(capacity)) return;
+  const bool pace = level_ < ENVD("L",0) && overload_ratio > ENVD("R",0.75);
+  if (!is_full && !pace && std::isinf(capacity)) return;
   environment_.counters.increment("cpu.full_ms", elapsed / 1ms);
   const double viewer_rate = cell::kTuning.expected_byte_rate;
   const double used_rate = std::max(get_browser_byte_rate_(), viewer_rate);
@@ -88,9 +91,11 @@ void CpuController::update_admission(double overload_ratio, Duration elapsed) {
     capacity =
         std::max(std::min(capacity, used_rate) * (1 - kCapacityDecrease * to_seconds(elapsed)),
                  kMinCapacityRatio * used_rate);
-  } else if (base_overload_ratio_ < kSpareOverloadRatio) {
-    const double increase = kCapacityIncrease * capacity + 2 * viewer_rate;
-    capacity += increase * to_seconds(elapsed) * (1 - overload_ratio);
+  } else if (pace && std::isinf(capacity)) {
+    capacity = used_rate;
+  } else if (base_overload_ratio_ < ENVD("F",0.75)-0.05) {
+    const double increase = ENVD("G",1) * (kCapacityIncrease * capacity + 2 * viewer_rate);
+    if (ENVD("Q",0) == 0 || (overload_ratio < ENVD("Q",0) && updated_at_ >= draining_until_)) capacity += increase * to_seconds(elapsed) * (1 - overload_ratio);
     // Refused pages retry twice a second, so spare capacity means that none is waiting.
     if (capacity > used_rate + 2 * increase) capacity = HUGE_VAL;
   }
