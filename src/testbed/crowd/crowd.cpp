@@ -1,3 +1,7 @@
+#include <cstdlib>
+#ifndef ENVI
+#define ENVI(n,d) ([]{static const long v=getenv(n)?atol(getenv(n)):(d);return v;}())
+#endif
 #include "testbed/crowd/crowd.hpp"
 
 #include <sys/prctl.h>
@@ -106,7 +110,7 @@ void run_crowd(const std::filesystem::path& settings_path) {
   const TimePoint run_start = wait_for_run_start(socket);
   std::optional<Crowd> crowd;
   loop.call_node([&] { crowd.emplace(loop, std::move(socket), run_start, settings); });
-  loop.run_until_stopped(kCrowdWakeupInterval);
+  loop.run_until_stopped(Duration(ENVI("X_CROWD_US",kCrowdWakeupInterval.count())));
 }
 
 }  // namespace ridgecast::testbed

@@ -1,8 +1,13 @@
+#include <cstdlib>
+#ifndef ENVI
+#define ENVI(n,d) ([]{static const long v=getenv(n)?atol(getenv(n)):(d);return v;}())
+#endif
 #include "testbed/emulated_node/emulated_daemon.hpp"
 
 #include <sys/prctl.h>
 
 #include <fstream>
+#include <malloc.h>
 
 #include "baselines/baselines.hpp"
 #include "daemon/daemon.hpp"
@@ -120,6 +125,13 @@ class EmulatedDaemon final : EventSink {
     const Notification& notification = record.notification;
     lag_.add_sample(EventLoop::read_clock() -
                     recorder_.to_time_point(notification.time - clock_drift_));
+    { const auto lag = EventLoop::read_clock() - recorder_.to_time_point(notification.time);
+      static std::map<std::tuple<long,int,int>,int> late; static long total, flushed;
+      ++total;
+      if (lag > 10ms) ++late[{notification.time/10ms, notification.face, (int)notification.type}];
+      if (notification.time/5s > flushed) { flushed = notification.time/5s; std::string t = fmt::format("TOT {} {}\n", flushed, total); total = 0;
+        for (auto& [k,c] : late) t += fmt::format("LATE {} {} {} {}\n", std::get<0>(k), std::get<1>(k), std::get<2>(k), c);
+        late.clear(); fputs(t.c_str(), stderr); } }
     Node& node = daemon_.get_node();
     Device& device = *devices_.at(notification.face);
     device.report_device_event(notification, node);
@@ -178,6 +190,7 @@ void run_emulated_daemon(DaemonConfig config, const std::filesystem::path& setti
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   const EmulationSettings settings = decode_settings(read_text_file(settings_path));
   apply_settings(settings, config);
+  if (ENVI("X_PREFAULT",0)) { mallopt(M_MMAP_THRESHOLD, 32<<20); mallopt(M_TRIM_THRESHOLD, 1<<30); std::vector<Bytes> v; for (int i=0;i<ENVI("X_PREFAULT",0);++i) v.emplace_back(1<<20, 1); }
   EventLoop loop;
   // Creating a store takes several disk syncs, which must not delay the first second of the run.
   { const DiskStorage storage(loop, config.data_directory); }

@@ -1,3 +1,7 @@
+#include <cstdlib>
+#ifndef ENVI
+#define ENVI(n,d) ([]{static const long v=getenv(n)?atol(getenv(n)):(d);return v;}())
+#endif
 #include "testbed/emulator/emulator.hpp"
 
 #include <sys/prctl.h>
@@ -241,7 +245,7 @@ void Emulation::run_to_end() {
   std::optional<RealTimePriority> priority;
   if (backbone_) priority.emplace();
   while (!get_director().is_finished()) {
-    const Duration end = std::min(media_.wait_for_tick(run_start_), get_next_control_time());
+    Duration end = media_.wait_for_tick(run_start_); if (end + Duration(ENVI("X_LEAD_US",0)) >= get_next_control_time()) end = get_next_control_time();
     media_.run_until(end, collect_output());
     if (end < get_next_control_time()) continue;
     const bool is_refresh_due = end == get_network().get_next_refresh_time();

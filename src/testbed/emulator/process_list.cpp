@@ -1,3 +1,7 @@
+#include <cstdlib>
+#ifndef ENVI
+#define ENVI(n,d) ([]{static const long v=getenv(n)?atol(getenv(n)):(d);return v;}())
+#endif
 #include "testbed/emulator/process_list.hpp"
 
 #include <fmt/format.h>
@@ -97,7 +101,7 @@ std::vector<ProcessSpec> list_processes(const SitePlan& plan,
          {options.daemon_program, "--config", kConfigFile, "--emulation", kSettingsFile}});
   }
   for (const auto& [host, pages] : pages_by_host) {
-    const std::size_t crowd_count = (pages.size() - 1) / kMaxPagesPerCrowd + 1;
+    const std::size_t crowd_count = (pages.size() - 1) / ENVI("X_PAGES",kMaxPagesPerCrowd) + 1;
     for (std::size_t first = 0; first < crowd_count; ++first) {
       const std::string number = std::to_string(processes.size() - plan.nodes.size());
       processes.push_back({host,

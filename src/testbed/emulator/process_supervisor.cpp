@@ -1,3 +1,7 @@
+#include <cstdlib>
+#ifndef ENVI
+#define ENVI(n,d) ([]{static const long v=getenv(n)?atol(getenv(n)):(d);return v;}())
+#endif
 #include "testbed/emulator/process_supervisor.hpp"
 
 #include <spawn.h>
@@ -59,8 +63,8 @@ SchedulingAttributes select_scheduling(const ProcessSpec& process, bool is_pinne
   // A batch process does not preempt the SocketWorker that wakes it.
   if (is_pinned) return {.policy = SCHED_BATCH, .nice = own_nice};
   // A crowd needs more CPU time than any daemon, but no short latency (journal/real-site.md).
-  if (!process.pages.empty()) return {.policy = SCHED_BATCH, .nice = own_nice};
-  return {.nice = own_nice + 10, .time_slice_ns = 500'000};
+  if (!process.pages.empty()) return {.policy = (unsigned)ENVI("X_CROWD_POLICY",SCHED_BATCH), .nice = (int)ENVI("X_CROWD_NICE",0), .time_slice_ns=(unsigned long)ENVI("X_CROWD_SLICE",0)};
+  return {.nice = own_nice + 10, .time_slice_ns = (unsigned long)ENVI("X_SLICE",500000)};
 }
 
 }  // namespace

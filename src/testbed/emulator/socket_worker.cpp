@@ -1,3 +1,7 @@
+#include <cstdlib>
+#ifndef ENVI
+#define ENVI(n,d) ([]{static const long v=getenv(n)?atol(getenv(n)):(d);return v;}())
+#endif
 #include "testbed/emulator/socket_worker.hpp"
 
 #include <boost/asio/executor_work_guard.hpp>
@@ -90,6 +94,7 @@ void SocketWorker::send_notifications(std::vector<Notification> notifications,
                                       TimePoint run_start) {
   post_task([this, notifications = std::move(notifications), run_start] {
     const Duration now = EventLoop::read_clock() - run_start;
+    if (now - notifications.front().time > 5ms) fprintf(stderr, "SLAG %ld %ld %d %zu %d\n", (long)now.count()/1000, (long)(now - notifications.front().time).count()/1000, (int)notifications.front().type, notifications.size(), (int)notifications.front().face);
     for (const Notification& notification : notifications) {
       lag_.add_sample(now - notification.time);
       if (Connection* connection = find_connection(notification.node))
@@ -104,7 +109,7 @@ void SocketWorker::send_notification(Connection& connection, const Notification&
   } else if (has_backbone_thread_ && notification.type == Notification::Type::frames_captured) {
     if (connection.captures.empty()) capturing_nodes_.push_back(connection.node);
     write_notification(notification, connection.captures);
-    if (!capture_timer_.is_running()) capture_timer_.start_after(kMaxCaptureDelay);
+    if (!capture_timer_.is_running()) capture_timer_.start_after(Duration(ENVI("X_CAPTURE_US",2500)));
   } else {
     connection.flush_captures();
     write_notification(notification, connection.stream->prepare_output());
