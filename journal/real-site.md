@@ -158,3 +158,9 @@ The larger part is fragmentation: evicted layers leave gaps between cached base 
 | **`malloc_trim` each 10 s** | 112, 127 | 160,000 | 1.5 ms a call |
 
 With that, the median pole of seed 1013 had 105 MB at 120 s, 109 at 480 s and 111 at 890 s: a growth of 6 MB, where it was 13 to 14. It is still not flat.
+
+## With the short delay
+
+**The question for a borrowed host.** The only valid run precedes parts and the short live delay, and the run with the power loss was 3% over the limit of the lag. With today's defaults, is a run of 15 minutes
+with the power loss valid and at 0.99 good sessions, is its memory flat, and does it agree with `simulate` on the same scenario and seed? The development machine has a load of 30 to 100, so only an idle host can tell.
+One host of 32 cores: first to profile the site and try what lowers the lag, and later for the final runs.
