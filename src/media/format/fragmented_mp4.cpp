@@ -17,7 +17,7 @@ constexpr U32 kSegmentSeconds = kFramesPerSegment / kFrameRate;
 
 /// `data_offset` is the distance from the start of the moof box to the first of `samples`. The
 /// last sample lasts as long as `extra_count` more.
-Bytes build_track_fragment(const Track& track, const std::vector<Bytes>& samples,
+Bytes build_track_fragment(const Track& track, std::span<const ByteSpan> samples,
                            SegmentNumber segment_index, unsigned first_quarter, U32 data_offset,
                            U32 extra_count = 0) {
   constexpr U32 kBaseIsMoofWithDefaultDurationAndFlags = 0x02'0028;
@@ -26,7 +26,7 @@ Bytes build_track_fragment(const Track& track, const std::vector<Bytes>& samples
   if (samples.empty()) return {};
   Bytes entries;
   ByteWriter writer(entries);
-  for (const Bytes& sample : samples) {
+  for (const ByteSpan& sample : samples) {
     const U32 count = &sample == &samples.back() ? 1 + extra_count : 1;
     if (extra_count > 0) writer.write_integer<U32>(count * track.sample_duration);
     writer.write_integer<U32>(sample.size());
@@ -43,15 +43,16 @@ Bytes build_track_fragment(const Track& track, const std::vector<Bytes>& samples
                      first_quarter == 0 ? kSyncSampleFlags : track.sample_flags, entries));
 }
 
-Bytes build_fragment(const SegmentSamples& samples, SegmentNumber segment_index,
+Bytes build_fragment(const SampleViews& samples, SegmentNumber segment_index,
                      U32 held_frame_count = 0, const Track& video_track = kVideoTrack,
                      unsigned first_quarter = 0) {
   constexpr U32 kBoxHeaderSize = 8;
-  Bytes data;
-  ByteWriter writer(data);
-  for (const Bytes& frame : samples.video_frames) writer.write_bytes(frame);
-  const U32 video_size = data.size();
-  for (const Bytes& packet : samples.audio_packets) writer.write_bytes(packet);
+  // append_signed_packets() adds a manifest, which should not move the file.
+  constexpr std::size_t kSpareCapacity = 2048;
+  U32 data_size = 0;
+  for (const ByteSpan frame : samples.video_frames) data_size += frame.size();
+  const U32 video_size = data_size;
+  for (const ByteSpan packet : samples.audio_packets) data_size += packet.size();
 
   const auto build_header = [&](U32 data_offset) {
     return build_box("moof", build_full_box("mfhd", {}, U32{segment_index + 1}),
@@ -61,8 +62,13 @@ Bytes build_fragment(const SegmentSamples& samples, SegmentNumber segment_index,
                                           first_quarter, data_offset + video_size));
   };
   // The header's size does not depend on the offsets in it.
-  return join_fields(build_header(build_header(0).size() + kBoxHeaderSize),
-                     static_cast<U32>(kBoxHeaderSize + data.size()), "mdat", data);
+  Bytes file = join_fields(build_header(build_header(0).size() + kBoxHeaderSize),
+                           kBoxHeaderSize + data_size, "mdat");
+  file.reserve(file.size() + data_size + kSpareCapacity);
+  ByteWriter writer(file);
+  for (const ByteSpan frame : samples.video_frames) writer.write_bytes(frame);
+  for (const ByteSpan packet : samples.audio_packets) writer.write_bytes(packet);
+  return file;
 }
 
 }  // namespace
@@ -77,23 +83,26 @@ Bytes build_init_segment(const MediaParameters& parameters) {
 
 Result<Bytes> build_media_segment(std::span<const Bytes> payloads, SegmentNumber segment_index,
                                   bool is_padded) {
-  return reassemble_segment(payloads).map([&](SegmentSamples samples) {
+  Bytes superframes;
+  return reassemble_views(payloads, superframes).map([&](SampleViews samples) {
     if (!is_padded) return build_fragment(samples, segment_index);
     // RFC 6716: one stereo CELT frame of 20 ms whose silence flag is set.
-    samples.audio_packets.resize(kAudioPacketsPerSegment, Bytes{0xfc, 0xff, 0xfe});
+    static constexpr std::array<U8, 3> kSilence{0xfc, 0xff, 0xfe};
+    samples.audio_packets.resize(kAudioPacketsPerSegment, kSilence);
     return build_fragment(samples, segment_index, kFramesPerSegment - samples.video_frames.size());
   });
 }
 
 Result<Bytes> build_media_slice(std::span<const Bytes> payloads, SegmentNumber segment_index,
                                 SegmentSlice slice) {
-  const auto trim_samples = [&](std::vector<Bytes>& samples, std::size_t segment_sample_count) {
+  const auto trim_samples = [&](std::vector<ByteSpan>& samples, std::size_t segment_sample_count) {
     const std::size_t quarter_size = segment_sample_count / SegmentSlice::kQuarterCount;
     samples.resize(std::min(samples.size(), slice.end_quarter * quarter_size));
     const auto skipped_count = std::min(samples.size(), slice.first_quarter * quarter_size);
     samples.erase(samples.begin(), samples.begin() + static_cast<std::ptrdiff_t>(skipped_count));
   };
-  return reassemble_segment(payloads).map([&](SegmentSamples samples) {
+  Bytes superframes;
+  return reassemble_views(payloads, superframes).map([&](SampleViews samples) {
     trim_samples(samples.video_frames, kFramesPerSegment);
     trim_samples(samples.audio_packets, kAudioPacketsPerSegment);
     if (samples.video_frames.empty()) return build_box("free");
@@ -103,7 +112,7 @@ Result<Bytes> build_media_slice(std::span<const Bytes> payloads, SegmentNumber s
 }
 
 bool is_short_segment(ByteSpan base_payload) {
-  const Result<SegmentSamples> base = decode_layer_payload(base_payload);
+  const Result<SampleViews> base = parse_layer_payload(base_payload);
   return base && (base->video_frames.size() < kFramesPerSegment ||
                   base->audio_packets.size() < kAudioPacketsPerSegment);
 }
@@ -111,7 +120,7 @@ bool is_short_segment(ByteSpan base_payload) {
 Result<Bytes> build_thinned_segment(ByteSpan thinned_payload, SegmentNumber segment_index) {
   Track video_track = kVideoTrack;
   video_track.sample_duration *= kThinnedFrameStep;
-  return decode_layer_payload(thinned_payload).map([&](const SegmentSamples& samples) {
+  return parse_layer_payload(thinned_payload).map([&](const SampleViews& samples) {
     return build_fragment(samples, segment_index, /*held_frame_count=*/0, video_track);
   });
 }
@@ -119,22 +128,20 @@ Result<Bytes> build_thinned_segment(ByteSpan thinned_payload, SegmentNumber segm
 Bytes build_sound_init_segment() { return build_movie_header({}, /*has_audio=*/true); }
 
 Result<Bytes> build_sound_segment(ByteSpan base_payload, SegmentNumber segment_index) {
-  return decode_layer_payload(base_payload).map([&](const SegmentSamples& base) {
+  return parse_layer_payload(base_payload).map([&](const SampleViews& base) {
     return build_fragment({.audio_packets = base.audio_packets}, segment_index);
   });
 }
 
 Result<Bytes> build_thumbnail(ByteSpan base_payload) {
-  return decode_layer_payload(base_payload)
-      .and_then([](const SegmentSamples& base) -> Result<Bytes> {
-        const Bytes& frame = base.video_frames.front();
-        Vp9ReferenceWidths reference_widths{};
-        const std::optional<Vp9Header> header = parse_vp9_header(frame, reference_widths);
-        if (!header) return make_error(ErrorCode::invalid_input, "frame 0 is not a VP9 key frame");
-        return join_fields(
-            build_movie_header(std::array{header->key_frame_size}, /*has_audio=*/false),
-            build_fragment({.video_frames = {frame}}, 0));
-      });
+  return parse_layer_payload(base_payload).and_then([](const SampleViews& base) -> Result<Bytes> {
+    const ByteSpan frame = base.video_frames.front();
+    Vp9ReferenceWidths reference_widths{};
+    const std::optional<Vp9Header> header = parse_vp9_header(frame, reference_widths);
+    if (!header) return make_error(ErrorCode::invalid_input, "frame 0 is not a VP9 key frame");
+    return join_fields(build_movie_header(std::array{header->key_frame_size}, /*has_audio=*/false),
+                       build_fragment({.video_frames = {frame}}, 0));
+  });
 }
 
 }  // namespace ridgecast::media

@@ -34,11 +34,12 @@ Result<std::vector<Bytes>> join_part_payloads(std::span<const std::vector<Bytes>
   if (layer_count == 0) return make_error(ErrorCode::invalid_input, "a part has no base layer");
   std::vector<Bytes> payloads;
   for (std::size_t layer = 0; layer < layer_count; ++layer) {
-    SegmentSamples samples;
+    SampleViews samples;
     for (const std::vector<Bytes>& part : parts) {
-      Result<SegmentSamples> decoded = decode_layer_payload(part[layer]);
-      if (!decoded) return tl::unexpected(decoded.error());
-      append_samples(samples, std::move(*decoded));
+      const Result<SampleViews> views = parse_layer_payload(part[layer]);
+      if (!views) return tl::unexpected(views.error());
+      std::ranges::copy(views->video_frames, std::back_inserter(samples.video_frames));
+      std::ranges::copy(views->audio_packets, std::back_inserter(samples.audio_packets));
     }
     if (samples.video_frames.size() > kFramesPerSegment ||
         samples.audio_packets.size() > kAudioPacketsPerSegment) {
@@ -48,7 +49,7 @@ Result<std::vector<Bytes>> join_part_payloads(std::span<const std::vector<Bytes>
                       samples.video_frames.size(), samples.audio_packets.size(), kFramesPerSegment,
                       kAudioPacketsPerSegment));
     }
-    payloads.push_back(encode_layer_payload(samples));
+    payloads.push_back(encode_layer_views(samples));
   }
   return payloads;
 }

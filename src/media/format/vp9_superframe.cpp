@@ -1,5 +1,7 @@
 #include "media/format/vp9_superframe.hpp"
 
+#include <boost/container/static_vector.hpp>
+
 #include "base/wire.hpp"
 
 namespace ridgecast::media {
@@ -11,6 +13,8 @@ constexpr std::uint8_t kInterFrameMask = 0x04;
 constexpr std::uint8_t kMarkerMask = 0b1110'0000;
 constexpr std::uint8_t kMarker = 0b1100'0000;
 constexpr std::uint8_t kFourByteSizes = 0b0001'1000;
+
+using FrameSizes = boost::container::static_vector<std::uint32_t, 8>;
 
 /// Appends `frame` with show_frame cleared. A hidden inter frame also has an intra_only bit (0)
 /// after its first byte, which shifts the rest of the header and can lengthen it by a byte.
@@ -28,7 +32,7 @@ void write_hidden_frame(ByteWriter<>& writer, ByteSpan frame, const Vp9Header& h
   writer.write_bytes(reader.get_remaining());
 }
 
-void write_index(ByteWriter<>& writer, const std::vector<std::uint32_t>& frame_sizes) {
+void write_index(ByteWriter<>& writer, const FrameSizes& frame_sizes) {
   const std::uint8_t marker = kMarker | kFourByteSizes | (frame_sizes.size() - 1);
   writer.write_integer(marker);
   // Sizes are little-endian.
@@ -82,23 +86,22 @@ std::optional<Bytes> restore_shown_frame(ByteSpan frame, Vp9ReferenceWidths& ref
   return shown;
 }
 
-std::optional<Bytes> SuperframeBuilder::build_superframe(std::span<const ByteSpan> frames) {
-  Bytes superframe;
-  ByteWriter writer(superframe);
-  std::vector<std::uint32_t> frame_sizes;
+bool SuperframeBuilder::append_superframe(std::span<const ByteSpan> frames, Bytes& output) {
+  ByteWriter writer(output);
+  FrameSizes frame_sizes;
   for (const ByteSpan& frame : frames) {
     const auto header = parse_vp9_header(frame, reference_widths_);
-    if (!header) return std::nullopt;
-    const std::size_t offset = superframe.size();
+    if (!header) return false;
+    const std::size_t offset = output.size();
     if (&frame == &frames.back()) {
       writer.write_bytes(frame);
     } else {
       write_hidden_frame(writer, frame, *header);
     }
-    frame_sizes.push_back(superframe.size() - offset);
+    frame_sizes.push_back(output.size() - offset);
   }
   if (frames.size() > 1) write_index(writer, frame_sizes);
-  return superframe;
+  return true;
 }
 
 }  // namespace ridgecast::media

@@ -15,9 +15,10 @@ std::optional<Bytes> restore_shown_frame(ByteSpan frame, Vp9ReferenceWidths& ref
 /// Joins the layers of successive pictures, starting at a key picture.
 class SuperframeBuilder {
  public:
-  /// `frames` holds 1 to 8 layers of one picture, base first, each marked as shown. The result
-  /// shows only the last. Returns nullopt if parse_vp9_header() rejects a frame.
-  std::optional<Bytes> build_superframe(std::span<const ByteSpan> frames);
+  /// `frames` holds 1 to 8 layers of one picture, base first, each marked as shown. Appends to
+  /// `output` a superframe that shows only the last. Returns false if parse_vp9_header() rejects a
+  /// frame.
+  bool append_superframe(std::span<const ByteSpan> frames, Bytes& output);
 
  private:
   Vp9ReferenceWidths reference_widths_{};

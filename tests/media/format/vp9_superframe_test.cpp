@@ -27,8 +27,9 @@ std::vector<Bytes> split_frames(ByteSpan superframe, std::size_t frame_count) {
 /// Returns the frames of the superframe built from `frames`, or none if they are rejected.
 std::vector<Bytes> rewrite_frames(const std::vector<Bytes>& frames) {
   const std::vector<ByteSpan> views(frames.begin(), frames.end());
-  const auto superframe = SuperframeBuilder().build_superframe(views);
-  return superframe ? split_frames(*superframe, frames.size()) : std::vector<Bytes>{};
+  Bytes superframe;
+  if (!SuperframeBuilder().append_superframe(views, superframe)) return {};
+  return split_frames(superframe, frames.size());
 }
 
 TEST(Vp9Superframe, LeavesASingleLayerUnchanged) {
