@@ -2,6 +2,8 @@
 
 #include <sched.h>
 
+#include "link/access_edca.hpp"
+#include "link/access_tcp.hpp"
 #include "runtime/failure.hpp"
 #include "runtime/subprocess.hpp"
 #include "testbed/emulated_node/site_addresses.hpp"
@@ -17,26 +19,35 @@ constexpr double kMinAccessMbps = 0.01;
 
 std::string format_device_name(NodeIndex pole) { return fmt::format("access{}", pole); }
 
+/// Returns the bytes that a queue sends in its turn. It wins the channel in inverse proportion to
+/// its mean countdown, and a video queue sends about one aggregate.
+unsigned compute_quantum(EdcaParameters queue) {
+  constexpr unsigned kByteSlotCount = 270'000;
+  return 2 * kByteSlotCount / (2 * queue.aifs_slot_count + queue.min_window);
+}
+
 /// A pole has one HTB class, which has one child for each access category.
-std::string format_class_commands(NodeIndex pole, double mbps, std::string_view verb) {
+std::string format_class_commands(const AccessEdca& edca, NodeIndex pole, double mbps,
+                                  std::string_view verb) {
   const std::string prefix = fmt::format("class {} dev {}", verb, format_device_name(pole));
   const double kbps = 1000 * std::max(mbps, kMinAccessMbps);
-  const std::string limit = fmt::format("ceil {:.0f}kbit cburst 64k quantum 60000", kbps);
-  std::string text = fmt::format("{} parent 1: classid 1:10 htb rate {:.0f}kbit burst 64k {}\n",
-                                 prefix, kbps, limit);
+  const std::string limit = fmt::format("ceil {:.0f}kbit cburst 64k", kbps);
+  std::string text =
+      fmt::format("{} parent 1: classid 1:10 htb rate {:.0f}kbit burst 64k {} quantum 60000\n",
+                  prefix, kbps, limit);
   for (std::size_t category = 0; category < kAccessCategoryCount; ++category) {
-    text += fmt::format("{} parent 1:10 classid 1:{} htb rate 1kbit prio {} {}\n", prefix,
-                        category + 1, category, limit);
+    text += fmt::format("{} parent 1:10 classid 1:{} htb rate 1kbit {} quantum {}\n", prefix,
+                        category + 1, limit, compute_quantum(edca.pole[category]));
   }
   return text;
 }
 
 /// Each pole's packets take a detour through a device of its own. Under the lock of one queueing
 /// discipline, a daemon that sent a packet would also deliver those of all the others.
-std::string format_setup_commands(NodeIndex pole, double mbps) {
+std::string format_setup_commands(const AccessEdca& edca, NodeIndex pole, double mbps) {
   const std::string device = format_device_name(pole);
   std::string text = fmt::format("qdisc add dev {} root handle 1: htb\n", device) +
-                     format_class_commands(pole, mbps, "add");
+                     format_class_commands(edca, pole, mbps, "add");
   for (std::size_t category = 0; category < kAccessCategoryCount; ++category) {
     text += fmt::format(
         "filter add dev {} parent 1: prio 1 protocol ip u32 match ip tos {:#x} 0xfc flowid 1:{}\n",
@@ -89,12 +100,18 @@ void enter_site_namespace(const RadioSettings& access) {
   run_network_tool({"ip", "link", "set", "lo", "up", "mtu", std::to_string(access.mtu),
                     "gso_max_segs", std::to_string(access.aggregation_frames)});
   run_network_tool({"ip", "address", "add", kSiteSubnet, "dev", "lo"});
+  // The TCP of a provisioned pole and of `simulate`, whatever the host's defaults are.
+  run_network_tool({"ip", "route", "replace", "local", kSiteSubnet, "dev", "lo", "table", "local",
+                    "congctl", "cubic", "initcwnd", std::to_string(kAccessInitialWindowFrames)});
+  write_text_file("/proc/sys/net/ipv4/tcp_slow_start_after_idle", "0");
   // The access links add their filters to it, and the tunnel between hosts its own.
   run_network_tool({"tc", "qdisc", "add", "dev", "lo", "clsact"});
 }
 
-void limit_access_links(const std::map<NodeIndex, double>& mbps_by_pole, bool is_new,
+void limit_access_links(const RadioSettings& access,
+                        const std::map<NodeIndex, double>& mbps_by_pole, bool is_new,
                         const std::filesystem::path& script_path) {
+  const AccessEdca edca = get_access_edca(access.has_etsi_minimums);
   std::string script;
   if (is_new) {
     for (const auto& [pole, mbps] : mbps_by_pole)
@@ -108,8 +125,8 @@ void limit_access_links(const std::map<NodeIndex, double>& mbps_by_pole, bool is
         kSiteSubnet);
   }
   for (const auto& [pole, mbps] : mbps_by_pole)
-    script +=
-        is_new ? format_setup_commands(pole, mbps) : format_class_commands(pole, mbps, "change");
+    script += is_new ? format_setup_commands(edca, pole, mbps)
+                     : format_class_commands(edca, pole, mbps, "change");
   run_script("tc", script, script_path);
 }
 

@@ -19,10 +19,11 @@ double compute_tcp_mbps(const RadioSettings& radio);
 /// namespace with every node's address. Throws Failure if that is not permitted.
 void enter_site_namespace(const RadioSettings& access);
 
-/// Limits each pole that is a key of `mbps_by_pole`, and serves its access categories in order of
-/// priority. With `is_new`, it creates the queues; otherwise it changes them. `script_path` is a
-/// file for the commands. Throws if `tc` fails.
-void limit_access_links(const std::map<NodeIndex, double>& mbps_by_pole, bool is_new,
+/// Limits each pole that is a key of `mbps_by_pole`, and shares its rate among the access
+/// categories by their EDCA parameters. With `is_new`, it creates the queues; otherwise it changes
+/// them. `script_path` is a file for the commands. Throws if `tc` fails.
+void limit_access_links(const RadioSettings& access,
+                        const std::map<NodeIndex, double>& mbps_by_pole, bool is_new,
                         const std::filesystem::path& script_path);
 
 }  // namespace ridgecast::testbed

@@ -11,6 +11,7 @@ namespace ridgecast::testbed {
 LocalHost::LocalHost(const EmulatorContext& context, const SiteNetwork& network,
                      const RunOptions& options, const EmulatorOptions& emulator_options)
     : processes_(context.processes),
+      access_(context.plan.settings.access),
       rate_script_path_(options.output_directory / "access-links.tc"),
       cores_(options.thread_count, count_programs(processes_, emulator_options.host_index),
              emulator_options.has_real_gateways),
@@ -53,7 +54,7 @@ void LocalHost::start_run(TimePoint run_start) {
 
 void LocalHost::set_access_rates(const std::map<NodeIndex, double>& mbps_by_pole) {
   supervisor_.post_request([this, mbps_by_pole, is_new = !std::exchange(has_access_rates_, true)] {
-    limit_access_links(mbps_by_pole, is_new, rate_script_path_);
+    limit_access_links(access_, mbps_by_pole, is_new, rate_script_path_);
   });
 }
 

@@ -35,6 +35,7 @@ class LocalHost final : public SiteHosts {
   bool try_release_multicast(const Notification& notification);
 
   const std::vector<ProcessSpec>& processes_;
+  const RadioSettings& access_;
   std::filesystem::path rate_script_path_;
   bool has_access_rates_ = false;
   CoreGroups cores_;
