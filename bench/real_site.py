@@ -7,11 +7,14 @@ poles. See docs/real-site.md.
 """
 
 import argparse
+import ctypes
 import json
 import math
+import mmap
 import os
 import subprocess
 import sys
+import threading
 import time
 import tomllib
 from collections import defaultdict
@@ -30,6 +33,8 @@ from programs import BIN  # noqa: E402
 TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 SAMPLE_PERIOD_S = 1
 MEMORY_ROW_COUNT = 10
+MIN_FREE_BYTES = 1 << 30
+RESERVE_BLOCK_BYTES = 64 << 20
 FIRST_NODE_ADDRESS = IPv4Address("10.0.0.1")
 FIRST_CHROMIUM_ADDRESS = IPv4Address("10.255.0.1")
 SHARE_LABELS = {
@@ -200,6 +205,37 @@ def print_samples(sampler: Sampler) -> None:
     print_table([*headings, "host busy"], rows)
 
 
+def read_free_bytes() -> int:
+    return os.sysconf("SC_AVPHYS_PAGES") * os.sysconf("SC_PAGESIZE")
+
+
+def warm_free_memory() -> None:
+    """Touches the host's free memory, and then releases it as the other processes need it.
+
+    A hypervisor backs a page at its first use, which stalls the virtual CPU, and it can take back
+    a page that stays free.
+    """
+
+    def touch_block(_index: int) -> mmap.mmap:
+        block = mmap.mmap(-1, RESERVE_BLOCK_BYTES, mmap.MAP_PRIVATE)
+        block.madvise(mmap.MADV_HUGEPAGE)
+        # Unlike MAP_POPULATE, this releases the interpreter's lock.
+        ctypes.memset(ctypes.addressof(ctypes.c_char.from_buffer(block)), 1, len(block))
+        return block
+
+    def release_blocks() -> None:
+        while blocks:
+            if read_free_bytes() < MIN_FREE_BYTES:
+                blocks.pop().close()
+            else:
+                time.sleep(0.01)
+
+    with ThreadPoolExecutor(os.cpu_count()) as executor:
+        block_count = (read_free_bytes() - MIN_FREE_BYTES) // RESERVE_BLOCK_BYTES
+        blocks = list(executor.map(touch_block, range(block_count)))
+    threading.Thread(target=release_blocks, daemon=True).start()
+
+
 def wait_for_poles(emulator: subprocess.Popen[bytes], output_directory: Path) -> list[Node]:
     """Returns this host's poles once the run has started."""
     node_list = output_directory / "nodes.json"
@@ -230,6 +266,11 @@ def main() -> None:
     parser.add_argument(
         "--poll-idle", action="store_true", help="keep the host's idle cores awake; needs root"
     )
+    parser.add_argument(
+        "--warm-memory",
+        action="store_true",
+        help="touch all free memory before the run; only for a host that runs nothing else",
+    )
     options, other_arguments = parser.parse_known_args()
     scenario = tomllib.loads(options.scenario.read_text(encoding="utf-8-sig"))
     cameras = [camera for camera in scenario.get("cameras", []) if "position" in camera]
@@ -239,6 +280,8 @@ def main() -> None:
     if options.poll_idle:
         # The request lasts until this process ends.
         os.write(os.open("/dev/cpu_dma_latency", os.O_WRONLY), bytes(4))
+    if options.warm_memory:
+        warm_free_memory()
     command = [BIN / "ridgecast", "emulate", options.scenario, "--output", options.output]
     with subprocess.Popen([*command, "--real-gateways", *other_arguments]) as emulator:
         poles = wait_for_poles(emulator, options.output)

@@ -15,7 +15,8 @@ namespace {
 
 /// The period of the drivers' statistics, in which the reported bytes count as busy time.
 constexpr Duration kCrowdReportPeriod = 100ms;
-constexpr Duration kCrowdWakeupInterval = 1ms;
+/// The kernel acknowledges meanwhile. At 1 ms the crowds take 40% more CPU time.
+constexpr Duration kCrowdWakeupInterval = 4ms;
 
 NodeConfig create_phone_config(const CrowdSettings& settings) {
   return {.site_certificate = load_certificate(settings.site_certificate_path),

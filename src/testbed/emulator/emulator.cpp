@@ -246,8 +246,10 @@ void Emulation::run_to_end() {
     if (end < get_next_control_time()) continue;
     const bool is_refresh_due = end == get_network().get_next_refresh_time();
     run_control_step(std::exchange(history_.events, {}), media_);
-    if (is_refresh_due) send_statistics();
+    // The step's associations have waited for all of it, and must not also wait for the statistics.
+    media_.send_due_notifications();
     if (is_refresh_due && crowd_) crowd_->update_links();
+    if (is_refresh_due) send_statistics();
     check_silences();
     loop_.get_io_context().poll();
   }

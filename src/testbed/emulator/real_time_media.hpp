@@ -19,6 +19,7 @@ class RealTimeMedia final : public NotificationSink {
   /// Adds `submissions`, runs the media until `end` and sends the notifications that are due.
   void run_until(Duration end, std::vector<Submission> submissions);
   void add_notification(Notification&& notification) override;
+  void send_due_notifications();
 
   Duration get_model_time() const { return model_time_; }
   /// From when a daemon sent a frame until the model queued it.
@@ -30,7 +31,6 @@ class RealTimeMedia final : public NotificationSink {
 
  private:
   Duration read_run_time() const { return EventLoop::read_clock() - run_start_; }
-  void send_due_notifications();
 
   const EmulatorContext& context_;
   SiteNetwork& network_;

@@ -1,5 +1,7 @@
 #include "testbed/radio/site_network.hpp"
 
+#include "base/prefetch.hpp"
+
 namespace ridgecast::testbed {
 namespace {
 
@@ -98,7 +100,12 @@ void SiteNetwork::refresh_radios(NotificationSink& notifications, EventSink& eve
 
 void SiteNetwork::sample_radios(EventSink& events) {
   const bool is_sample_due = refresh_time_ % kAirtimeSamplePeriod == 0s;
-  for (Radio& radio : radios_) {
+  for (std::size_t index = 0; index < radios_.size(); ++index) {
+    const Radio& later = radios_[std::min(index + kRefreshPrefetchCount, radios_.size() - 1)];
+    prefetch_line(&later.statistics);
+    prefetch_line(&later.access);
+    prefetch_line(&later.counters);
+    Radio& radio = radios_[index];
     const RadioTime busy_time = radio.access.get_busy_time(refresh_time_);
     radio.counters.update_statistics(radio.statistics, refresh_time_, busy_time);
     if (!is_sample_due) continue;
@@ -132,7 +139,14 @@ void SiteNetwork::record_accounts(EventSink& events) const {
 }
 
 void SiteNetwork::move_radios() {
-  for (Radio& radio : radios_) {
+  for (std::size_t index = 0; index < radios_.size(); ++index) {
+    const auto get_radio = [&](std::size_t distance) -> Radio& {
+      return radios_[std::min(index + distance, radios_.size() - 1)];
+    };
+    prefetch_line(&get_radio(2 * kRefreshPrefetchCount));
+    prefetch_line(&get_radio(kRefreshPrefetchCount).position);
+    prefetch_line(plan_.nodes[get_radio(kRefreshPrefetchCount).node].trajectory.data());
+    Radio& radio = get_radio(0);
     const PlannedNode& node = plan_.nodes[radio.node];
     if (node.trajectory.size() == 1) continue;
     radio.position = node.get_position(refresh_time_);

@@ -38,6 +38,7 @@ void SiteNetwork::refresh_stations(NotificationSink& notifications, EventSink& e
   }
   expire_departed_stations();
   for (StationTable::Station& station : stations_.select_poles(refresh_time_)) {
+    stations_.prefetch_later_radio(station);
     Radio& radio = *station.radio;
     NodePorts& node = nodes_[radio.node];
     const NodeIndex previous_pole = radio.device.associated_pole;

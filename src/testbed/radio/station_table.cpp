@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/prefetch.hpp"
+
 namespace ridgecast::testbed {
 namespace {
 
@@ -10,9 +12,20 @@ constexpr Duration kAvoidanceTime = 60s;
 
 }  // namespace
 
+void StationTable::prefetch_later_radio(const Station& station) const {
+  const std::size_t index = &station - stations_.data() + kRefreshPrefetchCount;
+  if (index >= stations_.size()) return;
+  const Radio& radio = *stations_[index].radio;
+  prefetch_line(&radio);
+  prefetch_line(&radio.device.associated_pole);
+  prefetch_line(&radio.position);
+  prefetch_line(&radio.is_disassociated);
+}
+
 std::vector<StationTable::Station>& StationTable::select_poles(Duration time) {
   const bool are_stale = std::exchange(are_selections_stale_, false);
   for (Station& station : stations_) {
+    prefetch_later_radio(station);
     if (auto& candidates = station.radio->move_candidates)
       follow_move_request(station, *std::exchange(candidates, std::nullopt), time);
     if (!are_stale && station.stable_area &&

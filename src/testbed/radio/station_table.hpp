@@ -5,6 +5,10 @@
 
 namespace ridgecast::testbed {
 
+/// A refresh visits every radio several times, and its time is that of the cache misses. So each
+/// of its loops prefetches the radio that is this many ahead.
+inline constexpr std::size_t kRefreshPrefetchCount = 12;
+
 /// Rule 11: selects each phone's pole and channel.
 class StationTable {
  public:
@@ -37,6 +41,8 @@ class StationTable {
 
   /// Call each in the order of the node indices.
   void add_pole(const Radio& access_radio) { poles_.push_back(&access_radio); }
+  /// Prefetches what a refresh reads of the radio of a station that follows `station`.
+  void prefetch_later_radio(const Station& station) const;
   void add_station(Radio& radio) { stations_.push_back({&radio}); }
 
   /// Call after a pole has stopped or started, or a partition has changed.
