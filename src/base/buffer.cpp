@@ -5,7 +5,21 @@
 #include <cstring>
 #include <new>
 
+#include "base/packet_pool.hpp"
+
 namespace ridgecast {
+namespace {
+
+/// It is never destroyed, because static objects and other threads can hold buffers at exit.
+std::atomic<PacketPool*> packet_pool = nullptr;
+
+}  // namespace
+
+void enable_packet_pool([[maybe_unused]] std::size_t capacity_bytes) {
+#ifndef __SANITIZE_ADDRESS__  // The sanitizer checks only the heap.
+  if (packet_pool == nullptr) packet_pool = new PacketPool(capacity_bytes);
+#endif
+}
 
 Digest compute_sha256(ByteSpan bytes, ByteSpan suffix) {
   // Unlike EVP, these deprecated functions load no provider, which saves idle memory.
@@ -20,13 +34,20 @@ Digest compute_sha256(ByteSpan bytes, ByteSpan suffix) {
 
 Buffer::Buffer(ByteSpan bytes) {
   if (bytes.empty()) return;
-  auto* memory = static_cast<std::uint8_t*>(::operator new(sizeof(Header) + bytes.size()));
+  const std::size_t size = sizeof(Header) + bytes.size();
+  PacketPool* pool = packet_pool;
+  void* slot = pool != nullptr ? pool->allocate_slot(size) : nullptr;
+  auto* memory = static_cast<std::uint8_t*>(slot != nullptr ? slot : ::operator new(size));
   std::memcpy(memory + sizeof(Header), bytes.data(), bytes.size());
   header_ = new (memory) Header;
   header_->size = static_cast<std::uint32_t>(bytes.size());
 }
 
-void Buffer::destroy_header(Header* header) { ::operator delete(header); }
+void Buffer::destroy_header(Header* header) {
+  PacketPool* pool = packet_pool;
+  if (pool != nullptr && pool->contains_address(header)) return pool->release_slot(header);
+  ::operator delete(header);
+}
 
 Digest Buffer::get_digest() const {
   if (!header_) return compute_sha256({});

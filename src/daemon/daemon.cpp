@@ -1,10 +1,10 @@
 #include "daemon/daemon.hpp"
 
-#include <malloc.h>
 #include <spdlog/spdlog.h>
 
 #include <boost/asio/signal_set.hpp>
 
+#include "base/packet_pool.hpp"
 #include "daemon/fleet_service.hpp"
 #include "daemon/ndn_socket.hpp"
 #include "daemon/radio_switch.hpp"
@@ -141,6 +141,9 @@ struct Daemon::Parts {
 };
 
 Daemon::Daemon(EventLoop& loop, const DaemonConfig& config, const DaemonOverrides& overrides) {
+  // Queues and unfinished blocks hold packets too, and the slabs of rare sizes are partly empty.
+  constexpr std::size_t kUncachedPacketBytes = 16 << 20;
+  enable_packet_pool(config.node.cache_bytes + kUncachedPacketBytes);
   loop.call_node([&] { parts_ = std::make_unique<Parts>(loop, config, overrides); });
 }
 
@@ -159,14 +162,6 @@ void run_until_signal(EventLoop& loop) {
   boost::asio::io_context& io_context = loop.get_io_context();
   boost::asio::signal_set signals(io_context, SIGINT, SIGTERM);
   signals.async_wait([&](const boost::system::error_code&, int) { io_context.stop(); });
-  // Evicted layers leave gaps between the cached packets that are too small for a media file, so
-  // the heap would grow by a fifth (journal/real-site.md).
-  constexpr Duration kHeapTrimPeriod = 10s;
-  Timer trim_timer(loop.get_scheduler(), [&] {
-    malloc_trim(0);
-    trim_timer.start_after(kHeapTrimPeriod);
-  });
-  loop.call_node([&] { trim_timer.start_after(kHeapTrimPeriod); });
   // Well under the 3.5 ms of frames that a face keeps in its driver's queue.
   loop.run_until_stopped(/*wakeup_interval=*/1ms);
 }
