@@ -255,3 +255,12 @@ The first release, a38940c, has only nodes and the `lab` profile. It ran alterna
 | festival-1000 | 0.974, 0.976, 0.972 | 1, 1, 1 | 1,330, 1,317, 1,284 | 1,433, 1,481, 1,288 |
 
 a38940c had 12, 83 and 18 violations of `base_priority` on festival-full, and db3282f8 none.
+
+**Generated sites became worse while the scenarios improved.** Nobody had run `bench/site_sweep.py` since 77ede3e, which was the mistake. The last two columns ran alternately; the first is of other sites. The cause was not traced.
+
+| of 100 sites, with browsers | 77ede3e, seeds from 9101 | db3282f8, seeds from 10001 | 0b553110, the same |
+| --- | --- | --- | --- |
+| reach 0.99 | 96 | 84 | 78 |
+| are below 0.95 | 1 | 6 | 11 |
+| pass their control run | 91 | 76 | 67 |
+| have at most one herd swing | 84 | 38 | 36 |
