@@ -71,6 +71,8 @@ def test_unknown_path_gets_a_page_that_links_to_the_player(festival: GatewaySite
         page.load_url(f"{festival.url}/stages/main")
         page.wait_for_text("There is no page at this address")
         page.click_element("a")
+        # A script fails if the navigation interrupts it, but a wait for an element continues.
+        page.wait_for_element(f"[href='#{FEED}']")
         page.wait_for_text(CLIP_TITLE)
 
 
